@@ -155,6 +155,16 @@ class Client:
     def drop_table(self, name: str) -> dict[str, Any]:
         return self._run_command(["table", "drop"], [name])
 
+    def create_token(self, name: str, *, role: str, output_directory: PathLike) -> dict[str, Any]:
+        """Create a token with the role "read", "ingest" or "admin". `output_directory` then works as `cluster`."""
+        return self._run_command(["token", "create"], [name], {"role": role, "output": output_directory})
+
+    def list_tokens(self) -> list[dict[str, Any]]:
+        return cast(list[dict[str, Any]], self._run_command(["token", "list"], [])["tokens"])
+
+    def revoke_token(self, name: str) -> dict[str, Any]:
+        return self._run_command(["token", "revoke"], [name])
+
     def run_query(self, job: Document) -> JobReport:
         """Run one job over a connection that stays open. A job that does not succeed raises nothing: check `state`.
 

@@ -8,7 +8,7 @@ namespace tercet {
 namespace {
 
 void run_init(CommandContext& context, const Path& host_list_path, const DeploymentOptions& options) {
-  const Path directory = get_cluster_directory(context);
+  const Path directory = get_administrator_directory(context);
   check_provisioning_options(options.provisioning);
   const std::vector<HostEntry> hosts = parse_host_list(read_file(host_list_path));
   create_private_directory(directory);
@@ -29,7 +29,7 @@ void run_init(CommandContext& context, const Path& host_list_path, const Deploym
 }
 
 void run_decommission(CommandContext& context, const std::vector<std::string>& worker_ids) {
-  get_cluster_directory(context);
+  get_administrator_directory(context);
   WaitReporter progress;
   const std::vector<std::string> running_ids =
       decommission_workers(context.get_cluster(), worker_ids, progress.get_callback());
@@ -42,7 +42,7 @@ void run_decommission(CommandContext& context, const std::vector<std::string>& w
 }
 
 void run_recover(CommandContext& context, bool is_forced) {
-  if (const auto layout = ClusterLayout::read_layout(get_cluster_directory(context));
+  if (const auto layout = ClusterLayout::read_layout(get_administrator_directory(context));
       layout.is_local && !layout.has_live_process()) {
     const File lock = lock_cluster_directory(layout.directory);
     spawn_stopped_processes(provision_local_cluster(layout.directory, {}));

@@ -7,6 +7,7 @@
 #include "cli/output_path.h"
 #include "cli/terminal.h"
 #include "client/cluster_processes.h"
+#include "rpc/caller.h"
 
 namespace tercet {
 namespace {
@@ -34,7 +35,7 @@ std::string format_status(const ClusterStatus& cluster) {
 }
 
 void run_up(CommandContext& context, const ProvisioningOptions& options) {
-  const Path directory = get_cluster_directory(context);
+  const Path directory = get_administrator_directory(context);
   check_provisioning_options(options);
   const bool is_new = !ClusterLayout::has_layout(directory);
   check_input(!is_new || options.worker_count, "--workers is required to create the cluster {}", directory.string());
@@ -67,7 +68,7 @@ void run_status(CommandContext& context) {
 }
 
 void run_start(CommandContext& context, const std::string& process_id) {
-  const ClusterLayout layout = ClusterLayout::read_layout(get_cluster_directory(context));
+  const ClusterLayout layout = ClusterLayout::read_layout(get_administrator_directory(context));
   const ProcessStatus status = start_process(layout, layout.get_process(process_id));
   context.print_result(describe_process(layout, status),
                        format_text("{} is {}{}{}\n", process_id, get_state_name(status.state),
@@ -75,7 +76,7 @@ void run_start(CommandContext& context, const std::string& process_id) {
 }
 
 void run_down(CommandContext& context) {
-  const Path directory = ClusterLayout::read_layout(get_cluster_directory(context)).directory;
+  const Path directory = ClusterLayout::read_layout(get_administrator_directory(context)).directory;
   const File lock = lock_cluster_directory(directory);
   const size_t stopped_count = stop_cluster(ClusterLayout::read_layout(directory));
   context.print_result({{"stopped_process_count", stopped_count}},
@@ -83,7 +84,7 @@ void run_down(CommandContext& context) {
 }
 
 void run_stop(CommandContext& context, const std::string& process_id) {
-  const ClusterLayout layout = ClusterLayout::read_layout(get_cluster_directory(context));
+  const ClusterLayout layout = ClusterLayout::read_layout(get_administrator_directory(context));
   const ProcessEntry& process = layout.get_process(process_id);
   check_input(layout.is_managed(process), "{} runs on the host {}: stop it there", process.id, process.machine);
   const File lock = lock_cluster_directory(layout.directory);
@@ -92,7 +93,8 @@ void run_stop(CommandContext& context, const std::string& process_id) {
 }
 
 void run_wait(CommandContext& context, Duration timeout, bool is_restart) {
-  const ClusterLayout layout = ClusterLayout::read_layout(get_cluster_directory(context));
+  const ClusterLayout layout =
+      ClusterLayout::read_layout(is_restart ? get_administrator_directory(context) : get_cluster_directory(context));
   WaitReporter progress;
   const ProgressCallback show_progress = progress.get_callback();
   if (is_restart) restart_cluster(layout, timeout, show_progress);
@@ -167,6 +169,18 @@ Path get_cluster_directory(const CommandContext& context) {
   const std::string error = describe_output_path_error(location);
   check_input(error.empty(), "--cluster: {}", error);
   return location;
+}
+
+Path get_administrator_directory(const CommandContext& context) {
+  Path directory = get_cluster_directory(context);
+  const Path token_path = ClusterLayout{.directory = directory}.get_credentials_directory() / kTokenFileName;
+  if (std::error_code error;
+      std::filesystem::exists(token_path, error) && parse_token(read_file(token_path)).has_role_token()) {
+    throw_error(ErrorCode::kPermissionDenied,
+                "{} has a role token, and this command needs the administrator's cluster directory",
+                directory.string());
+  }
+  return directory;
 }
 
 void add_provisioning_options(CLI::App& command, ProvisioningOptions& options, const std::string& workers_description,

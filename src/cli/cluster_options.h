@@ -25,6 +25,8 @@ std::string format_url(const ClusterLayout& layout);
 
 // Throws kInvalidInput if the cluster is named by a URL.
 Path get_cluster_directory(const CommandContext& context);
+// Likewise, and throws kPermissionDenied for the directory of a role token.
+Path get_administrator_directory(const CommandContext& context);
 
 void add_provisioning_options(CLI::App& command, ProvisioningOptions& options, const std::string& workers_description,
                               std::string_view default_memory);

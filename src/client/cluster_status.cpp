@@ -189,6 +189,7 @@ ClusterStatus read_cluster_status(const ClusterLayout& layout, const Credentials
       cluster.leader_view = std::move(view);
       leader = &status;
     } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kPermissionDenied) throw;
       status.is_rejecting = error.get_code() == ErrorCode::kUnauthenticated;
       status.detail = error.what();
     }

@@ -233,6 +233,7 @@ struct IngestSession::State {
       request.keyed_checksum += encoder->keyed_checksum;
       request.summary.merge_summary(encoder->summary);
     }
+    request.capability = upload.capability;
     if (uploader) request.groups = uploader->finish_uploads();
     return request;
   }
@@ -277,7 +278,7 @@ IngestSession::~IngestSession() {
   if (!state_->uploader || state_->is_commit_sent) return;
   state_->uploader.reset();
   try {
-    call_upload_route(state_->cluster, AbortUploadRequest{state_->upload.upload});
+    call_upload_route(state_->cluster, AbortUploadRequest{state_->upload.upload, state_->upload.capability});
   } catch (const Error& error) {
     spdlog::debug("the upload's files stay until its lease expires: {}", error.what());
   }

@@ -26,6 +26,7 @@ SegmentUploader::SegmentUploader(ClusterClient& cluster, const OpenUploadRequest
                                  size_t replica_count)
     : cluster_(cluster),
       upload_(upload.upload),
+      first_capability_(upload.capability),
       copy_count_(upload.copy_count),
       balanced_copy_count_(replica_count == kAcknowledgedCopyCount ? replica_count : kAcknowledgedCopyCount + 1),
       other_record_count_(upload.other_record_count),
@@ -88,7 +89,11 @@ void SegmentUploader::record_failure(std::exception_ptr failure) {
 void SegmentUploader::run_lease_loop(Duration interval, uint32_t worker_count) try {
   while (sleep_unless_stopped(interval, stop_source_.get_token())) {
     evaluate_failpoint("ingest.before_renewal");
-    const auto response = call_upload_route(cluster_, ExtendUploadRequest{upload_});
+    const auto response = call_upload_route(cluster_, ExtendUploadRequest{upload_, 0, first_capability_});
+    {
+      const std::scoped_lock lock(mutex_);
+      latest_capability_ = response.capability;
+    }
     other_record_count_ = std::max(other_record_count_.load(), response.other_record_count);
     update_slow_addresses(response.slow_addresses);
     if (std::exchange(worker_count, response.worker_count) == response.worker_count) continue;
@@ -117,6 +122,8 @@ std::optional<std::vector<std::expected<ReplicaReceipt, Error>>> SegmentUploader
     const std::function<ByteSpan(uint64_t)>& read_chunk, Duration timeout) {
   std::unique_lock lock(mutex_);
   const auto write = running_writes_.emplace(running_writes_.end(), addresses);
+  const CallOptions options{
+      .timeout = timeout, .stop_token = write->stop_source.get_token(), .capability = latest_capability_};
   lock.unlock();
   const boost::scope::scope_exit remove_write([&] {
     lock.lock();
@@ -124,8 +131,7 @@ std::optional<std::vector<std::expected<ReplicaReceipt, Error>>> SegmentUploader
   });
   const std::stop_callback forward_stop(stop_source_.get_token(), [&] { write->stop_source.request_stop(); });
   try {
-    return write_replicas(cluster_.get_rpc_client(), {info.id, info.size}, addresses, read_chunk,
-                          {timeout, write->stop_source.get_token()});
+    return write_replicas(cluster_.get_rpc_client(), {info.id, info.size}, addresses, read_chunk, options);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kCancelled || stop_source_.stop_requested()) throw;
     return std::nullopt;
@@ -163,7 +169,7 @@ PlacementOffer SegmentUploader::choose_placement(const EncodedSegment& segment, 
   const std::scoped_lock lock(placement_mutex_);
   if (is_retry || unused_placement_count_ == 0) {
     const auto count = static_cast<uint32_t>(std::clamp<size_t>(placed_segment_count_, 1, kMaxPlacementCount));
-    offers_ = call_upload_route(cluster_, ExtendUploadRequest{upload_, count}).offers;
+    offers_ = call_upload_route(cluster_, ExtendUploadRequest{upload_, count, first_capability_}).offers;
     unused_placement_count_ = offers_.size();
     used_offer_count_ = 0;
   }

@@ -68,6 +68,7 @@ class SegmentUploader {
 
   ClusterClient& cluster_;
   const UploadId upload_;
+  const std::string first_capability_;  // Proves the upload's ownership to the leader.
   const size_t copy_count_;
   const size_t balanced_copy_count_;
   std::stop_source stop_source_;
@@ -86,6 +87,7 @@ class SegmentUploader {
 
   std::mutex mutex_;
   std::condition_variable condition_;
+  std::string latest_capability_ = first_capability_;  // For the workers.
   std::deque<EncodedSegment> queue_;
   std::list<RunningWrite> running_writes_;
   std::vector<Bytes> free_chunks_;

@@ -18,6 +18,7 @@
 #include "coordinator/summaries/summary_index.h"
 #include "coordinator/summaries/summary_routes.h"
 #include "metadata/process_probe.h"
+#include "rpc/access_control.h"
 
 namespace tercet {
 namespace {
@@ -34,17 +35,20 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   // Until a handler is added, each request is told to try another coordinator.
   const size_t server_memory_bytes =
       config.memory_bytes > 0 ? std::min<size_t>(config.memory_bytes / 2, 512 * kMiB) : 512 * kMiB;
+  const auto access = std::make_shared<AccessControl>(config);
   RpcServer rpc_server(config.address, config.credentials,
                        {.io_thread_count = 2,
                         .blocking_thread_count = 8,
                         .memory_bytes = server_memory_bytes,
                         .max_request_bytes = server_memory_bytes / 4,
-                        .unknown_method_code = ErrorCode::kNotLeader});
+                        .unknown_method_code = ErrorCode::kNotLeader,
+                        .access = access});
   add_process_probes(rpc_server, config);
   HttpServer http_server(config.http_address, config.credentials,
                          {.max_thread_count = get_max_handler_count(),
                           .connection_memory_bytes = server_memory_bytes / 4,
-                          .unknown_route_code = ErrorCode::kNotLeader});
+                          .unknown_route_code = ErrorCode::kNotLeader,
+                          .access = access});
   std::atomic<BatchService*> leader_batches = nullptr;
   add_standby_routes(http_server, leader_batches);
   ControlView control_view(config, rpc_server, http_server);

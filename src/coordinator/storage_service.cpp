@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/parallel.h"
+#include "coordinator/access/token_routes.h"
 #include "coordinator/space/disk_reports.h"
 #include "coordinator/storage/garbage_collector.h"
 #include "coordinator/storage/ingest_service.h"
@@ -53,6 +54,7 @@ struct StorageService::State {
     add_dataset_queries(http_server, catalog, replicas);
     add_dataset_operations(http_server, catalog, runner, operations);
     add_table_routes(http_server, tables);
+    start_token_service(http_server, rpc_server, catalog);
     scheduling_thread = std::jthread(std::bind_front(&State::run_scheduling_loop, this));
   }
 

@@ -1,5 +1,6 @@
 #include "deployment/credentials.h"
 
+#include "base/error.h"
 #include "base/hash.h"
 #include "client/cluster_layout.h"
 #include "rpc/certificate.h"
@@ -37,6 +38,17 @@ void update_host_credentials(const Path& authority_directory, const Path& host_d
   write_certified_key(issue_certificate(authority, "host", {host}), host_directory / kCertificateFileName,
                       host_directory / kKeyFileName);
   write_file_durably(authority_path, view_bytes(authority_pem));  // Last, because it marks the directory as complete.
+}
+
+void write_client_certificate(const Path& authority_directory, const Path& client_directory) {
+  const Path key_path = authority_directory / kAuthorityKeyFileName;
+  check_input(std::filesystem::exists(key_path),
+              "with TLS, this command needs the administrator's cluster directory, which has {}",
+              kAuthorityKeyFileName);
+  const CertifiedKey authority{read_file(authority_directory / kAuthorityFileName), read_file(key_path)};
+  write_certified_key(issue_client_certificate(authority, "role"), client_directory / kCertificateFileName,
+                      client_directory / kKeyFileName);
+  write_file_durably(client_directory / kAuthorityFileName, view_bytes(authority.certificate_pem));
 }
 
 }  // namespace tercet

@@ -47,7 +47,7 @@ static void from_json(const Json& document, std::optional<ReuseRules>& rules) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartReplica, address, machine, has_slow_link)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReadyPart, index, size, record_count, first_rank, record_offset,
-                                                replicas, segment_id, attempt_id, output_index, report_hash)
+                                                replicas, segment_id, attempt_id, output_index, report_hash, capability)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartListing, job_id, name, export_id, state, layout, part_count,
                                                 scheduled_part_count, result, provenance, parts,
                                                 is_publication_unconfirmed, report_digest, relay_address, reuse)

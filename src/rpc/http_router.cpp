@@ -5,6 +5,8 @@
 #include <ranges>
 
 #include "base/types.h"
+#include "rpc/access_control.h"
+#include "rpc/permissions.h"
 
 namespace tercet {
 namespace {
@@ -15,6 +17,8 @@ unsigned get_http_status(ErrorCode code) {
       return 400;
     case ErrorCode::kUnauthenticated:
       return 401;
+    case ErrorCode::kPermissionDenied:
+      return 403;
     case ErrorCode::kNotFound:
       return 404;
     case ErrorCode::kConflict:
@@ -69,7 +73,9 @@ HttpResponse create_error_response(const Error& error) {
 }
 
 void HttpRouter::add_route(std::string_view method, std::string_view pattern, Handler handler) {
-  Route route{std::string(method), split_text(pattern, '/'), std::make_shared<Handler>(std::move(handler))};
+  Route route{std::string(method), split_text(pattern, '/'), std::make_shared<Handler>(std::move(handler)),
+              format_text("{} {}", method, pattern)};
+  if (access_) report_missing_permission(route.operation);
   const std::scoped_lock lock(mutex_);
   std::erase_if(routes_,
                 [&](const Route& other) { return other.method == method && other.segments == route.segments; });
@@ -86,24 +92,38 @@ std::shared_ptr<HttpInterceptor> HttpRouter::get_interceptor() {
   return interceptor_;
 }
 
-std::shared_ptr<HttpRouter::Handler> HttpRouter::match_route(std::string_view method, std::string_view path,
-                                                             HttpRequest& request) {
-  const std::vector<std::string> segments = split_text(path, '/');
+std::optional<HttpRouter::Route> HttpRouter::find_route(std::string_view method,
+                                                        const std::vector<std::string>& segments) {
   const auto is_matching_segment = [](const std::string& pattern, const std::string& segment) {
     return is_placeholder(pattern) ? !segment.empty() : pattern == segment;
   };
-  const std::shared_lock lock(mutex_);
-  for (const Route& route : routes_) {
-    if (route.method != method || !std::ranges::equal(route.segments, segments, is_matching_segment)) continue;
-    for (const auto& [pattern, segment] : std::views::zip(route.segments, segments)) {
-      if (is_placeholder(pattern))
-        request.parameters[pattern.substr(1, pattern.size() - 2)] = decode_url_component(segment);
-    }
-    return route.handler;
+  for (const std::shared_lock lock(mutex_); const Route& route : routes_) {
+    if (route.method == method && std::ranges::equal(route.segments, segments, is_matching_segment)) return route;
   }
-  const ErrorCode code = unknown_route_code_;
-  if (code == ErrorCode::kNotLeader) throw_error(code, "this coordinator is not the leader");
-  throw_error(code, "there is no route for {} {}", method, path);
+  return std::nullopt;
+}
+
+std::shared_ptr<HttpRouter::Handler> HttpRouter::match_route(std::string_view method, std::string_view path,
+                                                             HttpRequest& request) {
+  const std::vector<std::string> segments = split_text(path, '/');
+  const ErrorCode code = unknown_route_code_;  // It changes only after the last route is added.
+  const std::optional<Route> route = find_route(method, segments);
+  if (!route) {
+    if (access_) access_->wait_for_token_check(request.caller, method, path);
+    if (code == ErrorCode::kNotLeader) throw_error(code, "this coordinator is not the leader");
+    throw_error(code, "there is no route for {} {}", method, path);
+  }
+  std::string object(path);
+  for (const auto& [pattern, segment] : std::views::zip(route->segments, segments)) {
+    if (is_placeholder(pattern))
+      object = request.parameters[pattern.substr(1, pattern.size() - 2)] = decode_url_component(segment);
+  }
+  request.action = get_action_name(route->operation);
+  if (access_) {
+    access_->wait_for_token_check(request.caller, request.action, object);
+    access_->check_permission(request.caller, route->operation, object);
+  }
+  return route->handler;
 }
 
 HttpResponse HttpRouter::handle_request(std::string_view method, std::string_view target, HttpRequest request) {

@@ -13,7 +13,8 @@ class HttpRouter {
  public:
   using Handler = std::function<HttpResponse(const HttpRequest&)>;
 
-  explicit HttpRouter(ErrorCode unknown_route_code) : unknown_route_code_(unknown_route_code) {}
+  explicit HttpRouter(const HttpServerOptions& options)
+      : unknown_route_code_(options.unknown_route_code), access_(options.access) {}
   // Replaces an earlier route with the same method and pattern. Otherwise the first matching route is used.
   void add_route(std::string_view method, std::string_view pattern, Handler handler);
   void set_unknown_route_code(ErrorCode code) { unknown_route_code_ = code; }
@@ -26,12 +27,16 @@ class HttpRouter {
     std::string method;
     std::vector<std::string> segments;
     std::shared_ptr<Handler> handler;
+    std::string operation;  // See rpc/permissions.h.
   };
 
   std::shared_ptr<HttpInterceptor> get_interceptor();
+  std::optional<Route> find_route(std::string_view method, const std::vector<std::string>& segments);
+  // Throws unless the caller of `request` may use the route.
   std::shared_ptr<Handler> match_route(std::string_view method, std::string_view path, HttpRequest& request);
 
   std::atomic<ErrorCode> unknown_route_code_;
+  std::shared_ptr<AccessControl> access_;
   std::shared_mutex mutex_;
   std::vector<Route> routes_;
   std::shared_ptr<HttpInterceptor> interceptor_;

@@ -7,6 +7,7 @@
 #include "base/base64.h"
 #include "base/memory.h"
 #include "base/memory_cap.h"
+#include "rpc/access_control.h"
 #include "rpc/http.h"
 #include "rpc/http_parser.h"
 #include "rpc/http_router.h"
@@ -91,7 +92,8 @@ struct HttpServer::State {
       : max_body_bytes(options.max_body_bytes),
         max_lease_bytes(compute_body_budget_bytes(max_body_bytes) / 4 * 3),
         token_digest(compute_digest(credentials.token)),
-        router(options.unknown_route_code),
+        access(options.access),
+        router(options),
         body_budget(compute_body_budget_bytes(max_body_bytes)),
         pool(1, options.max_thread_count),
         listener(address, credentials,
@@ -108,7 +110,8 @@ struct HttpServer::State {
       parser.body_limit(max_body_bytes);
       // With GCC 15, joining these three by || keeps a failed connection open.
       if (!co_await read_message(connection, parser, input)) co_return;
-      if (!co_await authenticate_request(connection, parser.get())) co_return;
+      const std::optional<Caller> caller = identify_caller(parser.get());
+      if (!co_await authenticate_request(connection, parser.get(), caller.has_value())) co_return;
       if (!co_await admit_body(connection, parser.content_length().value_or(0))) co_return;
       connection.set_phase(ConnectionPhase::kHandling);
       const size_t body_bytes = parser.chunked() ? max_body_bytes : parser.content_length().value_or(0);
@@ -123,7 +126,7 @@ struct HttpServer::State {
       connection.set_phase(ConnectionPhase::kHandling);
       const bool is_persistent = parser.keep_alive();
       const bool is_head = parser.get().method() == http::verb::head;
-      const HttpResponse response = co_await run_handler(connection, parser.release());
+      const HttpResponse response = co_await run_handler(connection, parser.release(), caller.value());
       lease.reset();
       connection.set_phase(ConnectionPhase::kSending);
       const std::string_view body = is_head ? std::string_view() : response.body;
@@ -162,8 +165,13 @@ struct HttpServer::State {
     }
   }
 
-  Awaitable<bool> authenticate_request(ServerConnection& connection, const Message& message) const {
-    const bool has_token = compute_digest(extract_token(message[http::field::authorization])) == token_digest;
+  std::optional<Caller> identify_caller(const Message& message) const {
+    const std::string token = extract_token(message[http::field::authorization]);
+    if (compute_digest(token) == token_digest) return Caller{};
+    return access ? access->get_key().verify_token(token) : std::nullopt;
+  }
+
+  static Awaitable<bool> authenticate_request(ServerConnection& connection, const Message& message, bool has_token) {
     if (has_token && !is_cross_origin(message)) co_return true;
     const Error error(ErrorCode::kUnauthenticated,
                       has_token ? "cross-origin requests are not accepted" : "the cluster's token is missing or wrong");
@@ -188,7 +196,7 @@ struct HttpServer::State {
     co_await connection.send_refusal(view_bytes(text));
   }
 
-  Awaitable<HttpResponse> run_handler(ServerConnection& connection, Message message) {
+  Awaitable<HttpResponse> run_handler(ServerConnection& connection, Message message, Caller caller) {
     struct Completion {
       asio::steady_timer timer;
       std::optional<HttpResponse> response;
@@ -199,12 +207,13 @@ struct HttpServer::State {
     const auto completion =
         std::make_shared<Completion>(asio::steady_timer(loop.get_context(), Clock::time_point::max()));
     const std::stop_source stop_source;
-    pool.submit_task([this, cpu_clock, stop_token = stop_source.get_token(), handle = loop.get_handle(),
+    pool.submit_task([this, cpu_clock, caller, stop_token = stop_source.get_token(), handle = loop.get_handle(),
                       weak_completion = std::weak_ptr(completion), message = std::move(message)]() mutable {
       const bool is_head = message.method() == http::verb::head;
       if (clockid_t clock{}; pthread_getcpuclockid(pthread_self(), &clock) == 0) *cpu_clock = clock;
-      HttpResponse response = router.handle_request(is_head ? "GET" : message.method_string(), message.target(),
-                                                    {.body = std::move(message.body()), .stop_token = stop_token});
+      HttpResponse response = router.handle_request(
+          is_head ? "GET" : message.method_string(), message.target(),
+          {.body = std::move(message.body()), .stop_token = stop_token, .caller = std::move(caller)});
       handle->post_function([weak_completion, response = std::move(response)]() mutable {
         if (const auto completion = weak_completion.lock()) {
           completion->response = std::move(response);
@@ -229,6 +238,7 @@ struct HttpServer::State {
   size_t max_body_bytes;
   size_t max_lease_bytes;  // Below the limit of body_budget, so that long polls cannot starve a large request.
   boost::hash2::sha2_256::result_type token_digest;
+  std::shared_ptr<AccessControl> access;
   HttpRouter router;
   RequestBudget body_budget;
   ThreadPool pool;
@@ -241,6 +251,8 @@ HttpServer::HttpServer(const std::string& address, const Credentials& credential
 HttpServer::~HttpServer() = default;
 
 std::string HttpServer::get_address() const { return state_->listener.get_address(); }
+
+AccessControl& HttpServer::get_access() const { return *state_->access; }
 
 void HttpServer::add_route(std::string_view method, std::string_view pattern,
                            std::function<HttpResponse(const HttpRequest&)> handler) {

@@ -15,6 +15,7 @@
 #include "catalog/dataset_replication.h"
 #include "metadata/data_directory.h"
 #include "metadata/process_probe.h"
+#include "rpc/access_control.h"
 #include "worker/resident_memory.h"
 #include "worker/storage/disk_set.h"
 #include "worker/table_loader.h"
@@ -215,10 +216,12 @@ void run_worker(const ProcessConfig& config, const std::function<void()>& restar
   set_page_pool_limit(memory.task_bytes);
   start_resource_meter(config.thread_count);
   const uint64_t incarnation = generate_random_bits() | 1;
+  const auto access = std::make_shared<AccessControl>(config);
   RpcServer server(config.address, config.credentials,
                    {.io_thread_count = divide_rounding_up(config.thread_count, 3),
                     .blocking_thread_count = std::clamp<size_t>(config.memory_bytes / (32 * kMiB), 2, 16),
-                    .memory_bytes = memory.server_bytes});
+                    .memory_bytes = memory.server_bytes,
+                    .access = access});
   add_process_probes(server, config);
   RpcClient client(config.credentials, memory.client_bytes);
   // Its own connections keep the leader's from being evicted during a shuffle.
@@ -232,7 +235,8 @@ void run_worker(const ProcessConfig& config, const std::function<void()>& restar
   HttpServer http_server(config.http_address, config.credentials,
                          {.max_thread_count = 2,
                           .connection_memory_bytes = config.memory_bytes / kHttpMemoryDivisor,
-                          .max_body_bytes = kKiB});
+                          .max_body_bytes = kKiB,
+                          .access = access});
   const auto collect_metrics = [&](MetricsPage& page) {
     page.add_metric("memory_cap_bytes", "The worker's memory cap.", config.memory_bytes);
     page.add_metric("free_disk_bytes", "Free space of the worker's disks.",

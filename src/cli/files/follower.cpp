@@ -180,7 +180,8 @@ void follow_files(ClusterClient& cluster, IngestRequest request, Duration interv
       follower.store_finished_files();
     } catch (const std::exception& exception) {
       const ErrorCode code = convert_exception(exception).get_code();
-      if (code == ErrorCode::kUnauthenticated || (code == ErrorCode::kInvalidInput && !follower.has_listed_files()))
+      if (code == ErrorCode::kUnauthenticated || code == ErrorCode::kPermissionDenied ||
+          (code == ErrorCode::kInvalidInput && !follower.has_listed_files()))
         throw;
       print_warning(format_text("{}; the follower will try again", exception.what()));
     }

@@ -160,7 +160,8 @@ void create_partitions(const Path& directory, std::set<Path> partitions) {
               partitions.begin()->string());
 }
 
-// Returns the accessible assemblies of all exports.
+}  // namespace
+
 std::vector<Path> list_assemblies(const Path& directory) {
   std::vector<Path> assemblies;
   if (!fs::is_directory(directory)) return assemblies;
@@ -172,8 +173,6 @@ std::vector<Path> list_assemblies(const Path& directory) {
   }
   return assemblies;
 }
-
-}  // namespace
 
 ExportDirectory::ExportDirectory(ExportTarget target)
     : ExportStore(std::move(target)), assembly_(staging_ / kAssemblyName) {

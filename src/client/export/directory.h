@@ -5,6 +5,9 @@
 
 namespace tercet {
 
+// Returns the accessible assemblies of all exports.
+std::vector<Path> list_assemblies(const Path& directory);
+
 class ExportDirectory final : public ExportStore {
  public:
   explicit ExportDirectory(ExportTarget target);

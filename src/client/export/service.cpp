@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "base/object_url.h"
 #include "base/parallel.h"
+#include "client/export/access_guard.h"
 #include "client/export/bucket_lock.h"
 #include "client/export/lock.h"
 #include "rpc/socket.h"
@@ -37,12 +38,14 @@ class ExportService {
   explicit ExportService(const ProcessConfig& config)
       : root_(is_object_url(config.data_directory) ? config.data_directory
                                                    : std::filesystem::canonical(config.data_directory)),
+        access_(std::make_shared<AccessControl>(config)),
         rpc_client_(config.credentials, kMiB),
         pool_(rpc_client_, config.thread_count, get_memory_bytes(config)),
         server_(config.address, config.credentials,
                 {.blocking_thread_count = 8,
                  .memory_bytes = get_memory_bytes(config) / 4,
-                 .max_request_bytes = get_memory_bytes(config) / 8}) {
+                 .max_request_bytes = get_memory_bytes(config) / 8,
+                 .access = access_}) {
     server_.add_handler<PingExporterRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
       responder.send_response(PingExporterRequest::Response{has_directory_request(), file_system_id_});
     });
@@ -53,17 +56,20 @@ class ExportService {
                                                   });
     server_.add_handler<ExportPartsRequest>(HandlerKind::kBlocking,
                                             [this](auto request, ByteSpan, Responder responder) {
-                                              for (const PartTask& task : request.tasks) start_task(task);
+                                              for (const PartTask& task : request.tasks)
+                                                start_task(responder.get_caller(), task);
                                               responder.send_response(wait_for_outcomes(request.tasks));
                                             });
     server_.add_handler<ReadLateRowsRequest>(HandlerKind::kBlocking,
                                              [this](auto request, ByteSpan, Responder responder) {
                                                confine_target(request.target);
+                                               guard_.check_request(responder.get_caller(), request);
                                                responder.send_response(read_late_rows(request));
                                              });
     server_.add_handler<ExportDirectoryRequest>(
         HandlerKind::kBlocking, [this](auto request, ByteSpan, Responder responder) {
           confine_target(request.target);
+          guard_.check_request(responder.get_caller(), request);
           const auto mutex = get_directory_mutex(request.target.directory);
           if (is_object_url(root_)) return responder.send_response(check_bucket_access(request));
           const auto directory_lock = update_lease(request.target, request.action);
@@ -116,11 +122,12 @@ class ExportService {
     return std::ranges::any_of(directory_mutexes_, [](const auto& entry) { return !entry.second.expired(); });
   }
 
-  void start_task(PartTask task) {
+  void start_task(const Caller& caller, PartTask task) {
     const uint64_t task_id = task.task_id;
     if (const std::lock_guard lock(mutex_); !tasks_.try_emplace(task_id).second) return;
     try {
       confine_target(task.target);
+      guard_.check_task(caller, task);
       std::string directory_id = task.target.directory;
       if (!is_object_url(root_)) {
         leases_.verify_lease(task.target.directory, task.target.owner_id);
@@ -131,7 +138,10 @@ class ExportService {
         record_outcome(std::move(outcome));
       });
     } catch (const std::exception& exception) {
-      record_outcome({task_id, PartStatus::kOutputFailed, convert_exception(exception).get_code(), exception.what()});
+      const ErrorCode code = convert_exception(exception).get_code();
+      // After an expired capability, the client repeats the task with a new one.
+      record_outcome({task_id, code == ErrorCode::kUnavailable ? PartStatus::kSourceFailed : PartStatus::kOutputFailed,
+                      code, exception.what()});
     }
   }
 
@@ -171,6 +181,8 @@ class ExportService {
   std::condition_variable condition_;
   std::map<uint64_t, TaskState> tasks_;
   std::stop_source stop_source_;
+  std::shared_ptr<AccessControl> access_;
+  ExportAccessGuard guard_{*access_, root_};
   RpcClient rpc_client_;
   PartPool pool_;
   RpcServer server_;

@@ -4,6 +4,7 @@
 
 #include "base/json_text.h"
 #include "base/memory_cap.h"
+#include "coordinator/access/batch_access.h"
 #include "coordinator/api/job_rows.h"
 #include "coordinator/jobs/batch_retention.h"
 #include "migrations/batch_migration.h"
@@ -165,6 +166,7 @@ std::string describe_batch(BatchRun& batch, bool has_details, bool is_replayed) 
                    {"batch_id", summary.id},
                    {"is_finished", is_finished},
                    {"is_replayed", is_replayed},
+                   {"owner", get_batch_owner(batch)},
                    {"is_streaming", table.get_submission().is_streaming},
                    {"submit_unix_ms", summary.submit_unix_ms},
                    {"elapsed_seconds", elapsed_seconds},

@@ -5,6 +5,7 @@
 #include "base/failpoint.h"
 #include "base/memory_cap.h"
 #include "base/number.h"
+#include "coordinator/access/batch_access.h"
 #include "coordinator/api/batch_documents.h"
 #include "coordinator/api/batch_lookup.h"
 #include "coordinator/api/batch_request.h"
@@ -15,6 +16,8 @@
 #include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/storage_service.h"
 #include "planning/manifest_resolution.h"
+#include "rpc/access_control.h"
+#include "rpc/audit_log.h"
 
 namespace tercet {
 namespace {
@@ -78,7 +81,10 @@ std::string wait_and_describe(BatchRun& batch, const HttpRequest& request, bool 
 std::string submit_batch(BatchService& batches, const HttpRequest& request, const Json& body) {
   if (body.contains("manifest") && !batches.has_batch(request.parameters.at("batch_id")))
     check_manifest_memory(body["manifest"]);
+  if (body.contains("repair_of") && body["repair_of"].is_string())
+    check_batch_owner(request, *batches.get_batch(body["repair_of"]));
   BatchRequest batch_request = parse_batch_request(batches, request.parameters.at("batch_id"), body);
+  batch_request.owner = request.caller.token_name;
   check_input(!batch_request.id.starts_with(kQueryBatchPrefix) || batch_request.id != batch_request.request_id,
               "a batch ID that starts with \"{}\" must differ from request_id", kQueryBatchPrefix);
   const auto [batch, is_replayed] = batches.submit_batch(std::move(batch_request));
@@ -88,6 +94,20 @@ std::string submit_batch(BatchService& batches, const HttpRequest& request, cons
 std::optional<int64_t> get_submit_time(const HttpRequest& request) {
   if (!request.parameters.contains("submit_unix_ms")) return std::nullopt;
   return static_cast<int64_t>(get_number_parameter(request, "submit_unix_ms", 0));
+}
+
+void delete_batch(BatchService& batches, const HttpRequest& request) {
+  const std::string& id = request.parameters.at("batch_id");
+  std::optional<int64_t> submit_unix_ms = get_submit_time(request);
+  if (!request.caller.is_administrator()) {
+    if (!batches.has_batch(id)) return;
+    const auto batch = batches.get_batch(id);
+    check_batch_owner(request, *batch);
+    // Another token may reuse the ID meanwhile.
+    submit_unix_ms = submit_unix_ms.value_or(batch->get_table().get_submission().submit_unix_ms);
+  }
+  batches.delete_batch(id, submit_unix_ms);
+  log_audit_event(request.caller.token_name, request.action, id);
 }
 
 // Cursors descend in the order of the listing.
@@ -176,20 +196,26 @@ Json plan_manifest(const LeaderServices& services, const HttpRequest& request, c
 
 void add_batch_routes(HttpServer& server, BatchService& batches) {
   const LeaderServices& services = batches.get_services();
+  const SigningKey& key = server.get_access().get_key();
   using Request = const HttpRequest&;
   const auto add_batch_route = [&](std::string_view method, std::string_view suffix, auto handle) {
     server.add_json_text_route(method, format_text("/v1/batches/{{batch_id}}{}", suffix),
-                               [&batches, handle](Request request, const Json& body) {
-                                 return handle(
-                                     *find_batch(batches, request.parameters.at("batch_id"), get_submit_time(request)),
-                                     request, body);
+                               [&batches, method, handle](Request request, const Json& body) {
+                                 const auto batch =
+                                     find_batch(batches, request.parameters.at("batch_id"), get_submit_time(request));
+                                 if (method != "GET") check_batch_owner(request, *batch);
+                                 return handle(*batch, request, body);
                                });
   };
   const auto add_job_route = [&](std::string_view method, std::string_view suffix, auto handle) {
     server.add_json_text_route(
-        method, format_text("/v1/jobs/{{job_id}}{}", suffix), [&batches, handle](Request request, const Json& body) {
+        method, format_text("/v1/jobs/{{job_id}}{}", suffix), [&batches, method, handle](Request request, const Json&) {
           const auto [batch, index] = find_job(batches, request.parameters.at("job_id"), get_submit_time(request));
-          return handle(*batch, index, body);
+          if (method == "GET") return handle(*batch, index, request);
+          check_batch_owner(request, *batch);
+          std::string response = handle(*batch, index, request);
+          log_audit_event(request.caller.token_name, request.action, request.parameters.at("job_id"));
+          return response;
         });
   };
 
@@ -200,7 +226,7 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
     const LongPoll long_poll(request);
     if (!long_poll.has_permit())
       throw Error(ErrorCode::kUnavailable, "too many requests are waiting for jobs; repeat this query later");
-    return run_query(batches, body, request.stop_token);
+    return run_query(batches, body, request);
   });
   server.add_json_route("GET", "/v1/batches",
                         [&, publications = std::make_shared<PublicationCache>()](Request request, const Json&) {
@@ -209,38 +235,43 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
   server.add_json_text_route("PUT", "/v1/batches/{batch_id}",
                              [&](Request request, const Json& body) { return submit_batch(batches, request, body); });
   server.add_json_route("DELETE", "/v1/batches/{batch_id}", [&](Request request, const Json&) {
-    batches.delete_batch(request.parameters.at("batch_id"), get_submit_time(request));
+    delete_batch(batches, request);
     return Json::object();
   });
   add_batch_route("GET", "",
                   [](BatchRun& batch, Request request, const Json&) { return wait_and_describe(batch, request); });
-  add_batch_route("POST", "/cancel", [](BatchRun& batch, Request, const Json&) {
+  add_batch_route("POST", "/cancel", [](BatchRun& batch, Request request, const Json&) {
     batch.cancel_jobs(std::nullopt);
+    log_audit_event(request.caller.token_name, request.action, request.parameters.at("batch_id"));
     return describe_batch(batch, true);
   });
-  add_batch_route("POST", "/parts", [](BatchRun& batch, Request http_request, const Json& body) {
+  add_batch_route("POST", "/parts", [&key](BatchRun& batch, Request http_request, const Json& body) {
     auto request = parse_export_message<PartExchangeRequest>(body);
     const LongPoll long_poll(http_request);
     request.wait_ms = long_poll.limit_wait(request.wait_ms).count();
-    return format_json(format_export_message(batch.get_export_session().exchange_parts(request)));
+    PartExchangeResponse response = batch.get_export_session().exchange_parts(request);
+    for (PartListing& listing : response.jobs) grant_part_access(key, http_request.caller, listing);
+    return format_json(format_export_message(response));
   });
   add_batch_route("GET", "/results", [services](BatchRun& batch, Request request, const Json&) {
     return get_number_parameter(request, "compact", 0) != 0 ? list_job_results(batch)
                                                             : list_result_rows(services.storage, batch);
   });
 
-  add_job_route("GET", "", [](BatchRun& batch, JobIndex index, const Json&) {
+  add_job_route("GET", "", [](BatchRun& batch, JobIndex index, Request) {
     std::string report = describe_job(batch, index);
     batch.wait_for_stored_retries();
     return report;
   });
-  add_job_route("GET", "/parts", [](BatchRun& batch, JobIndex index, const Json&) {
-    return format_json(format_export_message(batch.get_export_session().list_stored_parts(index)));
+  add_job_route("GET", "/parts", [&key](BatchRun& batch, JobIndex index, Request request) {
+    PartListing listing = batch.get_export_session().list_stored_parts(index);
+    grant_part_access(key, request.caller, listing);
+    return format_json(format_export_message(listing));
   });
-  add_job_route("GET", "/rows", [services](BatchRun& batch, JobIndex index, const Json&) {
+  add_job_route("GET", "/rows", [services](BatchRun& batch, JobIndex index, Request) {
     return format_json(read_job_rows(services.storage, batch, index));
   });
-  add_job_route("POST", "/cancel", [](BatchRun& batch, JobIndex index, const Json&) {
+  add_job_route("POST", "/cancel", [](BatchRun& batch, JobIndex index, Request) {
     batch.cancel_jobs(index);
     return describe_job(batch, index);
   });
@@ -248,10 +279,11 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
   server.add_json_text_route("POST", "/v1/jobs/{job_id}/publish", [&](Request request, const Json& body) {
     const auto [batch_id, index] = parse_job_id(request.parameters.at("job_id"));
     const auto batch = find_batch(batches, batch_id, get_submit_time(request));
+    check_batch_owner(request, *batch);
     batch->get_export_session().publish_job(index, parse_export_message<PublishRequest>(body));
     return describe_job(*batch, index);
   });
-  add_job_route("DELETE", "/output", [services](BatchRun& batch, JobIndex index, const Json&) {
+  add_job_route("DELETE", "/output", [services](BatchRun& batch, JobIndex index, Request) {
     const Json job = Json::parse(describe_job(batch, index));
     if (job["state"] == kRunningStateName)
       throw_error(ErrorCode::kConflict, "job {} is running; cancel it first", job["job_id"].get<std::string>());

@@ -6,12 +6,21 @@
 #include "catalog/device_listing.h"
 #include "coordinator/api/job_rows.h"
 #include "coordinator/storage_service.h"
+#include "rpc/audit_log.h"
 
 namespace tercet {
 namespace {
 
 constexpr int kJobPriority = 1000;  // The maximum, since an ingest waits for the job.
 constexpr Duration kJobWaitTime = 1s;
+
+// Another column's values would let the role ingest read any dataset.
+void check_column_access(const Caller& caller, const ListDevicesRequest& request) {
+  if (caller.is_administrator() || request.column == "src_device" || request.column == "dst_device") return;
+  deny_request(caller.token_name, "dataset.read", request.dataset,
+               "it can compare device names only with the columns src_device and dst_device; --device-names exact "
+               "stores names without comparing them");
+}
 
 void check_name_column(StorageService& storage, const ListDevicesRequest& request) {
   const auto sequence = storage.hold_sequence();
@@ -61,11 +70,13 @@ ListDevicesRequest::Response list_devices(BatchService& batches, const ListDevic
 }  // namespace
 
 void add_device_name_routes(HttpServer& server, BatchService& batches) {
-  server.add_json_route("POST", ListDevicesRequest::kRoute, [&batches](const HttpRequest&, const Json& body) {
-    const auto request = decode_rpc_message<ListDevicesRequest>(unwrap_message(body));
-    check_name_column(batches.get_services().storage, request);
-    return wrap_message(encode_rpc_message(list_devices(batches, request)));
-  });
+  server.add_json_route("POST", ListDevicesRequest::kRoute,
+                        [&batches](const HttpRequest& http_request, const Json& body) {
+                          const auto request = decode_rpc_message<ListDevicesRequest>(unwrap_message(body));
+                          check_column_access(http_request.caller, request);
+                          check_name_column(batches.get_services().storage, request);
+                          return wrap_message(encode_rpc_message(list_devices(batches, request)));
+                        });
 }
 
 }  // namespace tercet

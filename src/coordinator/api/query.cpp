@@ -17,14 +17,18 @@ bool can_preview(const Json& job) {
 }
 
 // Returns the report, and the result as JSON text.
-std::pair<Json, std::string> run_job(BatchService& batches, const Json& job, const std::stop_token& stop_token) {
+std::pair<Json, std::string> run_job(BatchService& batches, const Json& job, const HttpRequest& request) {
   const std::string id = std::string(kQueryBatchPrefix) + generate_random_id();
-  const auto batch =
-      batches.submit_batch({.id = id, .request_id = id, .manifest = {{"jobs", Json::array({job})}}}).batch;
+  const auto batch = batches
+                         .submit_batch({.id = id,
+                                        .request_id = id,
+                                        .owner = request.caller.token_name,
+                                        .manifest = {{"jobs", Json::array({job})}}})
+                         .batch;
   const boost::scope::scope_exit discard_query([&] { batches.discard_query(id); });
   JobTable& table = batch->get_table();
   JobEntry& entry = table.get_job(0);
-  const std::stop_callback cancel_job(stop_token, [&] {
+  const std::stop_callback cancel_job(request.stop_token, [&] {
     const auto lock = table.lock_jobs();
     entry.lifecycle.end_with_error(OutcomeKind::kAborted, "its client closed the connection");
     table.get_signal()->notify_change();
@@ -48,16 +52,16 @@ std::pair<Json, std::string> run_job(BatchService& batches, const Json& job, con
 
 }  // namespace
 
-std::string run_query(BatchService& batches, Json job, const std::stop_token& stop_token) {
+std::string run_query(BatchService& batches, Json job, const HttpRequest& request) {
   check_input(job.is_object(), "the body must be one job");
   if (!FieldReader(job).has_field("name")) job["name"] = "query";
   const bool is_preview = can_preview(job);
   if (is_preview) job[kPreviewField] = true;
-  auto [report, result_text] = run_job(batches, job, stop_token);
+  auto [report, result_text] = run_job(batches, job, request);
   // A preview holds its rows in memory, whereas the whole job can spill them.
   if (is_preview && report["state"] == get_outcome_name(OutcomeKind::kRefused)) {
     job.erase(kPreviewField);
-    std::tie(report, result_text) = run_job(batches, job, stop_token);
+    std::tie(report, result_text) = run_job(batches, job, request);
   }
   std::string text;
   append_json_object(text, report, "result", result_text);

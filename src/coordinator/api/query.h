@@ -5,7 +5,7 @@
 namespace tercet {
 
 // Runs `job` on a new snapshot, and returns its report with its first rows. Nothing of it is retained.
-// `stop_token` cancels the job.
-std::string run_query(BatchService& batches, Json job, const std::stop_token& stop_token);
+// The stop token of `request` cancels the job.
+std::string run_query(BatchService& batches, Json job, const HttpRequest& request);
 
 }  // namespace tercet

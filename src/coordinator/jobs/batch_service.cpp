@@ -15,6 +15,7 @@
 #include "coordinator/storage_service.h"
 #include "migrations/batch_migration.h"
 #include "planning/manifest_resolution.h"
+#include "rpc/audit_log.h"
 
 namespace tercet {
 namespace {
@@ -313,7 +314,8 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
                              .instance_id = generate_random_id(),
                              .default_seed = request.default_seed ? *request.default_seed : storage.get_cluster_seed(),
                              .repaired_submit_unix_ms = request.repaired_submit_unix_ms,
-                             .original_now_unix_ms = request.now_unix_ms};
+                             .original_now_unix_ms = request.now_unix_ms,
+                             .owner = request.owner};
   Reservation memory = reserve_batch_memory(
       estimate_manifest_memory(manifest, submission.manifest_text.size(), services_.membership.list_workers().size()));
   const DatasetSnapshots snapshots = pin_manifest_snapshots(storage, manifest, submission.sequence);
@@ -365,7 +367,12 @@ BatchService::SubmitResult BatchService::submit_batch(BatchRequest request) {
   validate_batch_id(request.id);
   delete_outdated_batches();
   const KeyedMutex::Lock batch_lock(batch_mutexes_, request.id);
-  if (!has_batch(request.id)) return {.batch = create_batch(std::move(request))};
+  if (!has_batch(request.id)) {
+    auto batch = create_batch(std::move(request));
+    const BatchSubmission& created = batch->get_table().get_submission();
+    if (!created.owner.empty()) log_audit_event(created.owner, "batch.submit", created.id);
+    return {.batch = std::move(batch)};
+  }
   auto run = get_batch(request.id);
   const BatchSubmission& submission = run->get_table().get_submission();
   if (!is_equal_ignoring_key_order(run->get_table().get_manifest_document(), request.manifest) ||

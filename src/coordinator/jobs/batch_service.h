@@ -17,6 +17,7 @@ namespace tercet {
 struct BatchRequest {
   std::string id;
   std::string request_id;
+  std::string owner;  // See BatchSubmission.
   Json manifest;
   bool is_streaming = false;
   // A rerun or a repair takes these from the original batch.

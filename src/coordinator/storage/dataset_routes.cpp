@@ -7,6 +7,7 @@
 #include "record/time_notation.h"
 #include "record/timestamp.h"
 #include "record/value.h"
+#include "rpc/audit_log.h"
 
 namespace tercet {
 namespace {
@@ -129,6 +130,16 @@ int64_t record_request_time(CatalogService& catalog, Lock& lock, uint64_t reques
   return unix_ms;
 }
 
+// The operation logs its own event, since it may outlast its client.
+Action add_audit_event(const HttpRequest& request, const Action& action) {
+  return [action, token_name = request.caller.token_name, action_name = request.action](const OperationScope& scope,
+                                                                                        const Json& body) {
+    Json result = action(scope, body);
+    log_audit_event(token_name, action_name, scope.dataset);
+    return result;
+  };
+}
+
 // The optional fields `request_id` and `created_sequence` identify the request and its dataset.
 Json poll_request(CatalogService& catalog, OperationRunner& runner, const std::string& name, std::string_view verb,
                   const Json& body, const Action& action) {
@@ -202,7 +213,8 @@ void add_dataset_operations(HttpServer& server, CatalogService& catalog, Operati
     server.add_json_route("POST", format_text("/v1/datasets/{{name}}/{}", verb),
                           [&catalog, &runner, verb, field_names, action](const HttpRequest& request, const Json& body) {
                             check_field_names(body, field_names);
-                            return poll_request(catalog, runner, request.parameters.at("name"), verb, body, action);
+                            return poll_request(catalog, runner, request.parameters.at("name"), verb, body,
+                                                add_audit_event(request, action));
                           });
   };
   add_operation("drop", {}, [&](const OperationScope& scope, const Json& body) {

@@ -4,8 +4,10 @@
 
 #include "base/failpoint.h"
 #include "base/memory_cap.h"
+#include "coordinator/access/upload_access.h"
 #include "coordinator/storage/ingest_rules.h"
 #include "record/earlier_schema_view.h"
+#include "rpc/access_control.h"
 
 namespace tercet {
 namespace {
@@ -47,10 +49,13 @@ void check_commit_memory(uint64_t memory_bytes, uint64_t file_count) {
 template <class Service, class Parameter, class Response>
 void add_upload_route(HttpServer& server, Service* service, Response (Service::*method)(Parameter)) {
   using Request = std::remove_cvref_t<Parameter>;
-  server.add_json_route("POST", Request::kRoute, [service, method](const HttpRequest&, const Json& body) {
-    auto request = decode_rpc_message<Request>(unwrap_message(body));  // Frees the message before the call.
-    return wrap_message(encode_rpc_message((service->*method)(std::forward<Parameter>(request))));
-  });
+  server.add_json_route(
+      "POST", Request::kRoute,
+      [&key = server.get_access().get_key(), service, method](const HttpRequest& http_request, const Json& body) {
+        auto request = decode_rpc_message<Request>(unwrap_message(body));  // Frees the message before the call.
+        const auto handle = [&] { return (service->*method)(std::forward<Parameter>(request)); };
+        return wrap_message(encode_rpc_message(serve_upload_request(key, http_request.caller, request, handle)));
+      });
 }
 
 }  // namespace
@@ -317,7 +322,8 @@ CommitIngest IngestService::describe_ingest(const CommitUploadRequest& request, 
   return change;
 }
 
-void IngestService::append_ingest(CommitIngest change, const CommitConditions& conditions) {
+void IngestService::append_ingest(CommitIngest change, const CommitUploadRequest& request) {
+  const CommitConditions& conditions = request.conditions;
   IngestRecord& ingest = change.ingest;
   ingest.commit_time = get_unix_milliseconds();
   for (const DatasetGroup& group : change.groups) ingest.record_count += group.info.record_count;
@@ -334,6 +340,9 @@ void IngestService::append_ingest(CommitIngest change, const CommitConditions& c
   evaluate_failpoint("commit.before_catalog");
   catalog_.append_change(SetRetentionTime{catalog_.get_log().get_retention_time()});
   catalog_.append_change(std::move(change));
+  log_audit_event(request.token_name,
+                  conditions.replaced_ingest_id.empty() ? "dataset.ingest" : "dataset.replace-ingest",
+                  request.ingest.dataset);
   activity_.record_commit();
   open_spare_upload();
 }
@@ -368,7 +377,7 @@ void IngestService::commit_with_rewrite(const OperationScope& scope, const Commi
   const GroupSet removed(replacement.removed.begin(), replacement.removed.end());
   std::erase_if(change.groups, [&](const DatasetGroup& group) { return removed.contains(group.info.id); });
   change.groups.append_range(replacement.added);
-  append_ingest(std::move(change), request.conditions);
+  append_ingest(std::move(change), request);
 }
 
 void IngestService::restore_ingest(const OperationScope& scope, const CommitUploadRequest& request) {
@@ -423,7 +432,7 @@ IngestService::CommitState IngestService::try_commit(Lock& lock, IngestLookup& l
     poll_operation(&IngestService::commit_with_rewrite);
     return {};
   }
-  append_ingest(describe_ingest(request, std::move(request.provenance)), request.conditions);
+  append_ingest(describe_ingest(request, std::move(request.provenance)), request);
   return {.entry = lookup.find_ingest(request.ingest.ingest_id)};
 }
 

@@ -63,7 +63,7 @@ class IngestService {
   void check_upload_open(const CommitUploadRequest& request) const;
   bool are_groups_durable(const CommitUploadRequest& request);
   CommitIngest describe_ingest(const CommitUploadRequest& request, IngestProvenance provenance) const;
-  void append_ingest(CommitIngest change, const CommitConditions& conditions);
+  void append_ingest(CommitIngest change, const CommitUploadRequest& request);
   // Returns the entry of the ingest with the request's ID, once its records are stored. A commit consumes the
   // provenance.
   CommitState try_commit(Lock& lock, IngestLookup& lookup, CommitUploadRequest& request);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/number.h"
+#include "rpc/audit_log.h"
 
 namespace tercet {
 namespace {
@@ -57,7 +58,7 @@ void forget_removed_workers(Membership& membership, const Json& indexes) {
 
 }  // namespace
 
-Json StorageRoutes::update_settings(const Json& changes) {
+Json StorageRoutes::update_settings(const HttpRequest& request, const Json& changes) {
   check_input(changes.is_object(), "the body must be an object of settings");
   Lock lock = catalog_.lock_for_serving();
   StorageSettings settings = catalog_.get_catalog().settings;
@@ -75,6 +76,7 @@ Json StorageRoutes::update_settings(const Json& changes) {
   if (!changes.empty()) {
     if (catalog_.get_catalog().position.sequence == 0) catalog_.append_change(StartSequence{});
     catalog_.append_change(settings);
+    for (const auto& [name, value] : changes.items()) log_audit_event(request.caller.token_name, request.action, name);
     // Settings can also be changed while only one failure domain is up, so a timeout is no error.
     catalog_.wait_until_recorded(lock, catalog_.get_catalog().position.index);
   }
@@ -121,16 +123,18 @@ StorageRoutes::StorageRoutes(HttpServer& server, CatalogService& catalog, Replic
     : catalog_(catalog), replicas_(replicas), placement_(placement) {
   server.add_json_route("GET", "/v1/storage", [&](const HttpRequest&, const Json&) { return describe_storage(); });
   server.add_json_route("PUT", "/v1/storage/settings",
-                        [&](const HttpRequest&, const Json& body) { return update_settings(body); });
-  server.add_json_route("POST", "/v1/recover", [&](const HttpRequest&, const Json& body) {
+                        [&](const HttpRequest& request, const Json& body) { return update_settings(request, body); });
+  server.add_json_route("POST", "/v1/recover", [&](const HttpRequest& request, const Json& body) {
     check_input(body.is_object() && body.value("worker_count", Json(0U)).is_number_unsigned(),
                 "the body must be an object with an unsigned \"worker_count\"");
     forget_removed_workers(membership, body.value("removed_workers", Json::array()));
-    return recovery.recover_catalog(body.value("worker_count", size_t{0}), body.value("force", Json()) == true);
+    Json report = recovery.recover_catalog(body.value("worker_count", size_t{0}), body.value("force", Json()) == true);
+    if (report["is_finished"] == true) log_audit_event(request.caller.token_name, request.action, "catalog");
+    return report;
   });
   server.add_json_route("POST", "/v1/workers/{index}/drain", [&](const HttpRequest& request, const Json&) {
     const WorkerId worker = parse_worker_index(request);
-    const DrainProgress progress = registry.drain_worker(worker);
+    const DrainProgress progress = registry.drain_worker(worker, request.caller.token_name);
     const bool is_needed_by_jobs = operations.get_gateway().has_irreplaceable_attempts(worker);
     return Json{{"is_finished", progress.is_finished && !is_needed_by_jobs},
                 {"remaining_segment_count", progress.remaining_segment_count},
@@ -138,11 +142,12 @@ StorageRoutes::StorageRoutes(HttpServer& server, CatalogService& catalog, Replic
   });
   server.add_json_route("DELETE", "/v1/workers/{index}/drain", [&](const HttpRequest& request, const Json&) {
     membership.set_draining(parse_worker_index(request), false);
+    log_audit_event(request.caller.token_name, request.action, "worker-" + request.parameters.at("index"));
     return Json::object();
   });
   server.add_json_route("DELETE", "/v1/workers/{index}", [&](const HttpRequest& request, const Json& body) {
-    registry.remove_worker(parse_worker_index(request),
-                           body.is_object() && body.value("is_configured", Json()) == true);
+    registry.remove_worker(parse_worker_index(request), body.is_object() && body.value("is_configured", Json()) == true,
+                           request.caller.token_name);
     return Json::object();
   });
 }

@@ -21,7 +21,7 @@ class StorageRoutes {
                 const DatasetOperations& operations);
 
  private:
-  Json update_settings(const Json& changes);
+  Json update_settings(const HttpRequest& request, const Json& changes);
   Json describe_storage();
 
   CatalogService& catalog_;

@@ -50,7 +50,7 @@ class TableReceiver {
       }
       if (upload.part_count < part_count) return {{"next_part_index", upload.part_count}};
       const TableImage image = compile_table(uploads_.extract(request_hash).mapped().content);
-      sequence = tables_.put_table(name, image, request_hash);
+      sequence = tables_.put_table(name, image, request_hash, request.caller.token_name);
     }
     return {{"name", name}, {"sequence", *sequence}};
   }
@@ -94,7 +94,9 @@ void add_table_routes(HttpServer& server, TableStore& tables) {
   server.add_json_route("DELETE", "/v1/tables/{name}", [&](const HttpRequest& request, const Json&) {
     const std::string& name = request.parameters.at("name");
     const std::string request_id = request.parameters.contains("request_id") ? request.parameters.at("request_id") : "";
-    return Json{{"name", name}, {"sequence", tables.drop_table(name, hash_request("DELETE", name, request_id))}};
+    return Json{
+        {"name", name},
+        {"sequence", tables.drop_table(name, hash_request("DELETE", name, request_id), request.caller.token_name)}};
   });
 }
 

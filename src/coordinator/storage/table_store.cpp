@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "coordinator/storage/file_replication.h"
+#include "rpc/audit_log.h"
 
 namespace tercet {
 namespace {
@@ -105,7 +106,7 @@ std::optional<uint64_t> TableStore::find_change(uint64_t request_hash) {
   return find_change(lock, request_hash);
 }
 
-uint64_t TableStore::commit_change(Lock& lock, SetTable change, uint64_t request_hash) {
+uint64_t TableStore::commit_change(Lock& lock, SetTable change, uint64_t request_hash, std::string_view token_name) {
   if (const auto sequence = find_change(lock, request_hash)) return *sequence;
   catalog_.check_serving();
   if (!change.version && catalog_.get_catalog().find_table(change.name) == nullptr)
@@ -115,22 +116,24 @@ uint64_t TableStore::commit_change(Lock& lock, SetTable change, uint64_t request
   const uint64_t sequence = catalog_.get_catalog().position.sequence;
   catalog_.append_change(OperationReceipt{.request_hash = request_hash, .sequence = sequence});
   spdlog::info("{} table={} sequence={}", change.version ? "table_stored" : "table_dropped", change.name, sequence);
+  log_audit_event(token_name, change.version ? "table.put" : "table.drop", change.name);
   find_change(lock, request_hash);
   evaluate_failpoint("table.after_commit");
   return sequence;
 }
 
-uint64_t TableStore::put_table(const std::string& name, const TableImage& image, uint64_t request_hash) {
+uint64_t TableStore::put_table(const std::string& name, const TableImage& image, uint64_t request_hash,
+                               std::string_view token_name) {
   Lock lock = catalog_.lock_for_serving();
   LeaderUpload upload(uploads_, lock);
   const PlacedFile file = write_file(lock, upload.allocate_id(), image.bytes);
   upload.check_open();
-  return commit_change(lock, {name, TableVersion{image.reference, image.row_count, file}}, request_hash);
+  return commit_change(lock, {name, TableVersion{image.reference, image.row_count, file}}, request_hash, token_name);
 }
 
-uint64_t TableStore::drop_table(const std::string& name, uint64_t request_hash) {
+uint64_t TableStore::drop_table(const std::string& name, uint64_t request_hash, std::string_view token_name) {
   Lock lock = catalog_.lock_for_serving();
-  return commit_change(lock, {name}, request_hash);
+  return commit_change(lock, {name}, request_hash, token_name);
 }
 
 }  // namespace tercet

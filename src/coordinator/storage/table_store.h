@@ -19,8 +19,9 @@ class TableStore {
 
   // These three return the sequence of a change, once the change is recorded. `request_hash` identifies its request.
   std::optional<uint64_t> find_change(uint64_t request_hash);
-  uint64_t put_table(const std::string& name, const TableImage& image, uint64_t request_hash);
-  uint64_t drop_table(const std::string& name, uint64_t request_hash);
+  uint64_t put_table(const std::string& name, const TableImage& image, uint64_t request_hash,
+                     std::string_view token_name);
+  uint64_t drop_table(const std::string& name, uint64_t request_hash, std::string_view token_name);
 
  private:
   SegmentId get_file_id(uint64_t content_hash);
@@ -29,7 +30,7 @@ class TableStore {
   // These three release `lock` while they wait for workers.
   PlacedFile write_file(Lock& lock, SegmentId id, ByteSpan image);
   std::optional<uint64_t> find_change(Lock& lock, uint64_t request_hash);
-  uint64_t commit_change(Lock& lock, SetTable change, uint64_t request_hash);
+  uint64_t commit_change(Lock& lock, SetTable change, uint64_t request_hash, std::string_view token_name);
 
   CatalogService& catalog_;
   ReplicaMap& replicas_;

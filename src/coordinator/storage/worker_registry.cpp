@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "coordinator/storage/recorder_set.h"
+#include "rpc/audit_log.h"
 
 namespace tercet {
 
@@ -34,7 +35,9 @@ void WorkerRegistry::store_members() {
   for (const WorkerInfo& info : membership_.list_workers()) {
     const WorkerDescription& worker = info.description;
     const RegisterWorker change{worker.id, worker.name, worker.machine, worker.rack, worker.address};
-    if (!members.contains(worker.id) || members.at(worker.id) != change) catalog_.append_change(change);
+    if (members.contains(worker.id) && members.at(worker.id) == change) continue;
+    catalog_.append_change(change);
+    log_audit_event(kClusterTokenName, "worker.register", worker.name);
   }
   stored_version_ = version;
 }
@@ -42,12 +45,13 @@ void WorkerRegistry::store_members() {
 void WorkerRegistry::remove_unconfigured_workers() {
   for (const WorkerId id : membership_.list_unconfigured_workers()) {
     if (!is_recorder_replaced(id) || count_dependent_segments(id).count > 0) return;
-    append_removal(id);
+    append_removal(id, kClusterTokenName);
   }
 }
 
-void WorkerRegistry::append_removal(WorkerId id) {
+void WorkerRegistry::append_removal(WorkerId id, std::string_view token_name) {
   catalog_.append_change(RemoveWorker{id});
+  log_audit_event(token_name, "worker.remove", format_text("worker-{}", id));
   membership_.remove_worker(id);
   placement_.refresh_workers();
 }
@@ -107,7 +111,7 @@ bool WorkerRegistry::is_recorder_replaced(WorkerId id) const {
          catalog_.get_recorded_position().index >= catalog.recorder_change_index;
 }
 
-DrainProgress WorkerRegistry::drain_worker(WorkerId id) {
+DrainProgress WorkerRegistry::drain_worker(WorkerId id, std::string_view token_name) {
   // A running ingest learns of a drain when it renews its lease, every second. Its last write is reported later.
   constexpr Duration kUploadReportDuration = 2s + kMaxStorageSyncInterval;
   Lock lock = catalog_.lock_for_serving();
@@ -116,7 +120,10 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id) {
   lock.unlock();
   const auto info = membership_.find_worker(id);
   const bool is_starting = info && !info->is_draining;
-  if (is_starting) membership_.set_draining(id, true);
+  if (is_starting) {
+    membership_.set_draining(id, true);
+    log_audit_event(token_name, "worker.drain", info->description.name);
+  }
   lock.lock();
   if (is_starting) last_drain_start_time_ = Clock::now();
   // A new leader knows neither when an earlier drain started, nor which uploads have a client.
@@ -142,7 +149,7 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id) {
   return {segment_count == 0 && are_records_moved && !may_receive_segments, segment_count};
 }
 
-void WorkerRegistry::remove_worker(WorkerId id, bool is_configured) {
+void WorkerRegistry::remove_worker(WorkerId id, bool is_configured, std::string_view token_name) {
   Lock lock = catalog_.lock_for_serving();
   if (!catalog_.get_catalog().removed_workers.contains(id)) {
     if (!is_configured && !membership_.find_worker(id) && !catalog_.get_catalog().members.contains(id)) return;
@@ -155,7 +162,7 @@ void WorkerRegistry::remove_worker(WorkerId id, bool is_configured) {
       throw_error(ErrorCode::kConflict, "worker {} has not been drained: segment_count={} may depend on it", id, count);
     }
     check_remaining_domains(id);
-    append_removal(id);
+    append_removal(id, token_name);
   }
   const uint64_t index = catalog_.get_catalog().position.index;
   if (!catalog_.wait_until_recorded(lock, index) && catalog_.get_recorded_position().index < index) {

@@ -26,10 +26,10 @@ class WorkerRegistry {
   void remove_unconfigured_workers();
 
   // These two take the lock, and are idempotent.
-  DrainProgress drain_worker(WorkerId id);
+  DrainProgress drain_worker(WorkerId id, std::string_view token_name);
   // Throws kConflict if segments depend on the worker, and kUnavailable until the removal is recorded.
   // An `id` that is no member stays available to a future worker, unless the caller states that it `is_configured`.
-  void remove_worker(WorkerId id, bool is_configured);
+  void remove_worker(WorkerId id, bool is_configured, std::string_view token_name);
 
  private:
   struct DependentSegments {
@@ -41,7 +41,7 @@ class WorkerRegistry {
   void stage_uploaded_segments(WorkerId id);
   void check_remaining_domains(WorkerId id);
   bool is_recorder_replaced(WorkerId id) const;
-  void append_removal(WorkerId id);
+  void append_removal(WorkerId id, std::string_view token_name);
 
   CatalogService& catalog_;
   ReplicaMap& replicas_;

@@ -4,6 +4,7 @@
 #include "coordinator/summaries/summary_index.h"
 #include "record/timestamp.h"
 #include "record/value.h"
+#include "rpc/audit_log.h"
 
 namespace tercet {
 namespace {
@@ -73,6 +74,7 @@ void add_summary_routes(HttpServer& server, const LeaderServices& services) {
       throw_error(ErrorCode::kNotFound, "dataset \"{}\" does not exist", *dataset);
     const Json deleted = describe_summaries(
         services.summaries.clear_sets([&](const SummarySet& set) { return !dataset || set.dataset == dataset; }), 0);
+    log_audit_event(request.caller.token_name, request.action, dataset.value_or("*"));
     return Json{{"deleted_summary_count", deleted["summary_count"]}, {"deleted_bytes", deleted["stored_bytes"]}};
   };
   server.add_json_route("DELETE", "/v1/summaries", clear_summaries);

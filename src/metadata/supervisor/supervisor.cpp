@@ -20,6 +20,7 @@
 #include "metadata/supervisor/member_operations.h"
 #include "metadata/supervisor/raft_watchdog.h"
 #include "metadata/supervisor/start_policy.h"
+#include "rpc/access_control.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
 #include "rpc/socket.h"
@@ -60,7 +61,7 @@ class Supervisor {
         revision_client_(config),
         rpc_client_(config.credentials, kMiB),
         answer_times_(config.metadata_members.size(), Clock::now()),
-        server_(config.address, config.credentials, {}) {
+        server_(config.address, config.credentials, {.access = std::make_shared<AccessControl>(config)}) {
     add_process_probes(server_, config);
     server_.add_handler<ReadMemberStatusRequest>(HandlerKind::kBlocking, [this](auto, ByteSpan, Responder responder) {
       responder.send_response(read_status());

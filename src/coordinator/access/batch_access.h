@@ -1,0 +1,18 @@
+// What a role token may do with batches, beyond the permission of the route.
+#pragma once
+
+#include "coordinator/jobs/batch_run.h"
+#include "protocol/export_protocol.h"
+#include "rpc/http.h"
+#include "rpc/signing_key.h"
+
+namespace tercet {
+
+// Returns the name of the token that submitted `batch`.
+std::string_view get_batch_owner(const BatchRun& batch);
+// Denies `request` unless its caller is an administrator, or submitted `batch`.
+void check_batch_owner(const HttpRequest& request, const BatchRun& batch);
+// For a role token, adds a capability to each part, and names the token as the owner in the export's manifest.
+void grant_part_access(const SigningKey& key, const Caller& caller, PartListing& listing);
+
+}  // namespace tercet
