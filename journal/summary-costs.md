@@ -46,6 +46,22 @@ My first parameters, 85% and equal weights for coverage and load, gave 109 passe
 A Count-Min sample six times coarser per slice ("Sample less for the summaries of distinct counts and heavy hitters") saved about 2 s of the
 first night. But its wider margin made 16 or 17 heavy hitters scan old days on the clean night, instead of 14.
 
+## The whole night
+
+`bench.repeat --cores 16 --check-last --seed 582031` on an idle host, after the fewer files of `incremental-sort.md`. The clean nights took 0.144, 0.114 and
+0.114 of the full night's CPU time, with 24, 13 and 13 jobs that scanned all old days. So **a night with many such jobs still misses 1/8**.
+One run before both changes had 0.139.
+
+In a profile of the statistics with 17 such jobs, those scans were about a third of the samples. The shares below are read from it, and neither option is built.
+
+| Option | Would save, of the statistics | Obstacle |
+| --- | --- | --- |
+| Net only the missing buckets, beside the old summary | 11%, for the hot keys | Two summaries would cover one record. |
+| Filter the old days by the new keys | 18%, since hashing goes too | A third round, and the proof below |
+
+The simulated repeat night now has these scans: 22 jobs on 29 days, which read 450 GB per machine. The sorts then end after an estimated 525 s, but the night
+still after 827 s, with the components. The model charges a rescan like a plain job's scan, so it omits the shuffle of the hours that hold a time percentile.
+
 ## What remains
 
 A clean night has about 4.3 s that an unchanged night has too, 2 s for the new day, and 5 s for scans of old days.
