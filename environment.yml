@@ -39,6 +39,7 @@ dependencies:
   - pytest=9.1
   - pytest-xdist=3
   - python-duckdb=1.5.1
+  - duckdb-extension-httpfs=1.5.1
   - pyarrow=25
   - numpy=2
   - scipy=1

@@ -1,8 +1,14 @@
-# Two races that a loaded test run showed
+# Failures that only a loaded host showed
 
-Each failed once in a repetition of the suite, and neither is fixed yet. The tests are unchanged.
+With a warm compiler cache, `.ci/run` started the suite and both sanitizers' tests at the same moment: 46 test processes, and a load average of 180 on
+32 cores. One such run had three failures. Its output had them far from the end, so the script now repeats them there, and runs the sanitizers' tests after the suite.
 
-| Test | What the logs show |
+| Test | Cause |
 | --- | --- |
-| `test_a_sort_finishes_while_all_workers_share_a_slow_link_with_an_unlimited_queue` | A survey isolated workers 42 s before any survey logged `network_congested`. The sort was right, and took 68 s. |
-| `test_an_occupied_port_is_named_and_keeps_the_log` | The port was freed just after the supervisor hid the log. Probably `host_problem_` was cleared before `retry_hidden_log` saw it, so the log stayed hidden. |
+| `test_an_occupied_port_is_named_and_keeps_the_log` | Product: two places noticed the end of a host problem, and only one restored the hidden log. |
+| `test_a_full_disk_is_named_and_keeps_the_log` | Product, inferred from the times in the log: `cluster recover` gave up at the first probe that a member missed after 3 s. |
+| `test_a_sort_finishes_while_all_workers_share_a_slow_link_with_an_unlimited_queue` | Product, inferred likewise: a survey ended before the slowly advancing probes, whose results are the evidence of congestion. |
+| `test_a_backlog_with_copies_is_divided_for_a_small_leader` | Product: the flush of the file index had no memory budget. |
+| `test_a_worker_is_down_until_its_disk_returns` | Product: the status combined a new heartbeat with an old report of the disks. |
+| `test_a_fetch_before_the_first_session_of_a_restarted_worker_reports_no_damage` | Test: no reader fetched from the killed worker, presumably because other scans had taken all its units. |
+| `test_a_scan_that_waits_for_shared_cpus_is_not_slow` | Test: the scan slept at a failpoint while the test started 32 processes, and so was slow. |
