@@ -208,12 +208,24 @@ def test_a_filtered_job_does_not_block_a_higher_priority(cluster):
     cluster.finish_batch(client)
 
 
-def test_a_grouped_output_that_cannot_fit_names_the_full_disk(cluster):
-    leave_space_for_shuffles(cluster, 2.5)
+def test_a_grouped_job_whose_disks_fill_after_its_probe_names_the_full_disk(cluster):
+    leave_space_for_shuffles(cluster, 4)
     job = {"name": "large", "kind": "totals", "dataset": "a", "group_by": ["value"], "rounds": 2}
-    manifest_path = cluster.write_json({"stall_timeout_seconds": 10, "jobs": [job]})
-    (report,) = cluster.run_json("run", manifest_path, expected_status=4)["jobs"]
+    gate = FailpointGate(cluster, "round.before_open")
+    client = cluster.start_command("run", cluster.write_json({"stall_timeout_seconds": 10, "jobs": [job]}), "--json")
+    gate.wait_for_thread()
+    leave_space_for_shuffles(cluster, 2.5)
+    gate.release_thread()
+    (report,) = cluster.finish_batch(client, expected_status=4)["jobs"]
     assert "No space left" in report["error"] or "the disk of" in report["error"]
+
+
+def test_measured_outputs_of_two_plans_share_the_free_space(cluster):
+    leave_space_for_shuffles(cluster, 3.8)
+    job = {"kind": "totals", "group_by": ["value"], "where": "value > 1000", "rounds": 2}
+    report = cluster.run_batch([job | {"name": dataset, "dataset": dataset} for dataset in "ab"], expected_status=3)
+    assert sorted(list_outcomes(report)) == [("refused", True), ("succeeded", False)]
+    assert [job["result"]["record_count"] for job in report["jobs"] if "result" in job] == [len(VALUES)]
 
 
 def test_filtered_totals_with_fewer_groups_than_their_sample_suggests_are_accepted(cluster):
@@ -225,15 +237,15 @@ def test_filtered_totals_with_fewer_groups_than_their_sample_suggests_are_accept
     assert report["result"]["record_count"] == 20_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner knows neither selectivity nor group counts")
 @pytest.mark.parametrize(
     ("fields", "shuffle_count"),
     [
         ({"kind": "percentiles", "column": "value", "percentiles": [50], "rounds": 2, "where": "value > 1000"}, 0.1),
-        ({"kind": "totals", "group_by": ["value"]}, 3.2),
+        ({"kind": "totals", "group_by": ["value"]}, 2.5),
         ({"kind": "totals", "group_by": ["value"], "where": "value > 1000"}, 0.5),
+        ({"kind": "totals", "group_by": ["value"], "where": "value > 1000", "order_by": "count", "limit": 10}, 0.5),
     ],
-    ids=["filtered_shuffle", "grouped_output", "filtered_totals"],
+    ids=["filtered_shuffle", "grouped_output", "filtered_totals", "limited_totals"],
 )
 def test_a_job_of_unknown_size_is_refused_if_it_cannot_fit(cluster, fields, shuffle_count):
     leave_space_for_shuffles(cluster, shuffle_count)

@@ -49,7 +49,7 @@ def test_stored_output_that_would_fill_the_disks_is_refused(cluster):
     filters = {"all": {}, "most": {"where": "value > 1000"}, "few": {"where": f"value < {2**53}"}}
     jobs = [build_sort_job("t") | {"name": name} | fields for name, fields in filters.items()]
     report = cluster.run_batch(jobs, expected_status=3)
-    assert list_outcomes(report) == [("refused", 0, True), ("failed", 1, True), ("succeeded", 2, False)]
+    assert list_outcomes(report) == [("refused", 0, True), ("refused", 1, True), ("succeeded", 2, False)]
     assert list_outcomes(cluster.run_batch(jobs[:1], cluster.create_path())) == [("succeeded", 2, False)]
 
 

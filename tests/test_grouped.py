@@ -231,8 +231,11 @@ def test_jobs_equal_duckdb(cluster):
     assert reports["skewed-distinct"]["result"]["part_count"] > 1
 
 
-def test_jobs_fit_the_smallest_workers(start_cluster):
+@pytest.mark.parametrize("has_size_probes", [False, True])
+def test_jobs_fit_the_smallest_workers(start_cluster, has_size_probes):
     cluster = load_datasets(start_cluster(worker_count=3, memory="32MiB"))
+    if has_size_probes:
+        cluster.set_failpoint("grouping.force_probe", "enable")
     run_checked_jobs(cluster, JOBS)
     cluster.check_peak_memory(32 << 20)
 

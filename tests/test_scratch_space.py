@@ -75,7 +75,7 @@ def test_filtered_percentiles_are_checked_after_their_sample(cluster, free_bytes
     assert "No space left" not in read_leader_log(cluster)
     assert int(small["result"]["values"][0]) == int(VALUES[VALUES < 2**53].max())
     if free_bytes < VALUES.nbytes:
-        assert (large["state"], large["rounds"]["used"]) == ("failed", 1)
+        assert (large["state"], large["rounds"]["used"]) == ("refused", 1)
         assert "of disk" in large["error"]
     else:
         assert int(large["result"]["values"][0]) == int(VALUES.max())

@@ -18,6 +18,7 @@ from support.storage import (
     generate_rows,
     ingest_rows,
     kill_workers,
+    list_groups,
     list_segment_files,
     read_parts,
     wait_for_copies,
@@ -153,8 +154,9 @@ def test_a_decommission_makes_the_copies_that_waited_for_headroom(start_cluster)
     cluster = start_cluster(4)
     worker_ids = cluster.list_process_ids("worker")
     mount_small_disks(cluster, worker_ids, "16m")
-    for seed in range(8):
-        ingest_rows(cluster, "t", generate_rows(150_000, seed))
+    tables = [generate_rows(150_000, seed) for seed in range(8)]
+    for table in tables:
+        ingest_rows(cluster, "t", table)
     cluster.wait_until_healthy()
     stored_sizes = [worker["stored_bytes"] for worker in cluster.run_json("storage", "status")["workers"]]
     for worker_id, stored_bytes in zip(worker_ids[:3], stored_sizes, strict=False):
@@ -165,6 +167,15 @@ def test_a_decommission_makes_the_copies_that_waited_for_headroom(start_cluster)
     wait_until(lambda: "substitute_copies_deferred" in read_leader_log(cluster), "the repair runs out of space")
     assert cluster.get_status()["under_replicated_segment_count"] > 0
     cluster.run_command("cluster", "decommission", "worker-3")
+    # The copies must be complete when the command returns.
+    cluster.pause_processes(worker_ids[:3])
+    names = {f"{group['id']}.segment" for group in list_groups(cluster)}
+    dataset_bytes = cluster.run_json("dataset", "describe", "t")["size_bytes"]
+    for worker_id in worker_ids[:3]:
+        paths = get_mounted_directory(cluster, worker_id).glob("segments/*")
+        assert sum(path.stat().st_size for path in paths if path.name in names) == dataset_bytes
+    for worker_id in worker_ids[:3]:
+        cluster.resume_process(worker_id)
     cluster.wait_until_healthy()
 
     def has_three_full_copies():
@@ -172,7 +183,11 @@ def test_a_decommission_makes_the_copies_that_waited_for_headroom(start_cluster)
         return [worker["stored_bytes"] for worker in cluster.run_json("storage", "status")["workers"]] == [size] * 3
 
     wait_until(has_three_full_copies, "each worker stores the whole dataset")
-    assert cluster.run_json("dataset", "describe", "t")["record_count"] == 8 * 150_000
+    for worker_id in worker_ids[:3]:
+        (get_mounted_directory(cluster, worker_id) / "filler").unlink()
+    totals = {"name": "totals", "kind": "totals", "dataset": "t", "sum": ["value"]}
+    (row,) = cluster.run_batch([totals])["jobs"][0]["result"]["rows"]
+    assert list(row.values()) == [8 * 150_000, str(sum(sum(table["value"].to_pylist()) for table in tables))]
 
 
 def list_quarantine_sizes(cluster):

@@ -6,12 +6,13 @@ from support.cluster import wait_until
 from support.data import build_table
 from support.disks import get_mounted_directory, limit_free_space, mount_small_disks
 from support.failpoint_gate import FailpointGate
+from support.storage import read_parts
 
 ROW_COUNT = 500_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the output's size is estimated from the input's")
-def test_a_sort_whose_output_compresses_worse_than_its_input_is_refused(start_cluster):
+@pytest.mark.parametrize("round_budget", [2, 3])
+def test_a_sort_whose_output_compresses_worse_than_its_input_is_refused(start_cluster, round_budget):
     cluster = start_cluster(2, "64MiB")
     mount_small_disks(cluster, cluster.list_process_ids("worker"), "96m")
     random = np.random.default_rng(1)
@@ -21,11 +22,16 @@ def test_a_sort_whose_output_compresses_worse_than_its_input_is_refused(start_cl
     schema = dict.fromkeys(columns, "u64")
     cluster.ingest_table("runs", build_table(schema, columns), schema)
     cluster.wait_until_healthy()
-    job = {"name": "sorted", "kind": "sort", "dataset": "runs", "key": ["key"]}
+    job = {"name": "sorted", "kind": "sort", "dataset": "runs", "key": ["key"], "rounds": round_budget}
     limit_free_space(cluster, 8_000_000)
     manifest_path = cluster.write_json({"stall_timeout_seconds": 5, "jobs": [job]})
     (report,) = cluster.run_json("run", manifest_path, expected_status=None)["jobs"]
     assert report["state"] == "refused", report["error"]
+    assert "`run --output` stores no output" in report["error"]
+    output_directory = cluster.create_path()
+    cluster.run_batch([job], output_directory)
+    keys = np.concatenate([part["key"].to_numpy() for part in read_parts(output_directory / "sorted")])
+    assert np.array_equal(keys.astype(np.int64), np.sort(columns["key"]))
 
 
 def test_a_sort_whose_output_compresses_better_than_its_sample_is_accepted(start_cluster):

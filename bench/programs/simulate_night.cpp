@@ -74,7 +74,8 @@ Scenario parse_scenario(const Json& request) {
                                 .link_bytes_per_second = site.at("link_bytes_per_second"),
                                 .disk_bytes_per_second = site.at("disk_bytes_per_second"),
                                 .disk_operations_per_second = site.at("disk_operations_per_second"),
-                                .has_tls = site.at("has_tls")},
+                                .has_tls = site.at("has_tls"),
+                                .free_disk_bytes = site.at("free_disk_bytes")},
                     .has_shared_exports = site.at("has_shared_exports"),
                     .step_seconds = site.at("step_seconds"),
                     .max_seconds = site.at("max_seconds")};
@@ -143,6 +144,7 @@ Json simulate_request(const Json& request) {
             {"link", result.link_utilization * result.seconds},
             {"uplink", result.uplink_utilization * result.seconds}}},
           {"storage_read_bytes", result.storage_read_bytes},
+          {"peak_disk_bytes", result.peak_disk_bytes},
           {"shuffled_bytes", result.shuffled_bytes},
           {"repeated_bytes", result.repeated_bytes},
           {"slow_worker_count", result.slow_workers.size()},

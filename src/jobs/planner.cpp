@@ -1,6 +1,7 @@
 #include "jobs/planner.h"
 
 #include "base/units.h"
+#include "jobs/size_probe.h"
 #include "planning/disk_demand.h"
 #include "planning/expiry_check.h"
 #include "planning/memory_cap.h"
@@ -33,10 +34,10 @@ PlanningResult plan_within_free_space(std::vector<JobSpec> jobs, const DatasetPr
     for (const JobSpec& job : jobs) {
       JobEstimate& estimate = result.estimates.at(job.index);
       if (!estimate.invalid_reason.empty() || !estimate.refusal_reason.empty()) continue;
-      // A sort has fitted its key windows to the free space. The worst case of a filter says little about its size.
+      // A sort has fitted its key windows to the free space. A filtered job is measured when it runs.
       if (estimate.window_count == 0 && !family.has_own_disk_check && !job.has_filter() &&
           (estimate.full_shuffle_count > 0 || job.has_parts)) {
-        estimate.refusal_reason = describe_disk_refusal(estimate, cluster);
+        estimate.refusal_reason = describe_disk_refusal({.scratch_bytes = estimate.disk_bytes}, cluster);
         if (!estimate.refusal_reason.empty()) {
           refusals.estimates[job.index] = estimate;
           continue;
@@ -101,16 +102,21 @@ PlanningResult plan_family(std::vector<JobSpec> jobs, const DatasetProfile& data
   return result;
 }
 
-template <class Function>
-Function find_function(std::string_view name) {
+const TaskFunctionTable& find_function_table(std::string_view name) {
   for (const JobKind& kind : list_job_kinds()) {
     for (const JobFamily* family : {kind.family, kind.limited_family}) {
-      if (family == nullptr || !family->task_functions.contains(name)) continue;
-      const auto* function = std::get_if<Function>(&family->task_functions.at(name));
-      return function != nullptr ? *function : nullptr;
+      if (family != nullptr && family->task_functions.contains(name)) return family->task_functions;
     }
   }
-  throw_error(ErrorCode::kInternal, "unknown task function \"{}\"", name);
+  static const TaskFunctionTable kProbeFunctions = list_probe_task_functions();
+  check_invariant(kProbeFunctions.contains(name), "unknown task function \"{}\"", name);
+  return kProbeFunctions;
+}
+
+template <class Function>
+Function find_function(std::string_view name) {
+  const auto* function = std::get_if<Function>(&find_function_table(name).at(name));
+  return function != nullptr ? *function : nullptr;
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace {
 // A job succeeds with two copies of each stored part. The third takes the space that the shuffle frees.
 constexpr double kRequiredOutputCopyCount = 2;
 // The size of a Parquet export relative to the shuffled rows, as measured for flows.
-constexpr double kExportSizeRatio = 0.75;
+constexpr double kExportSizeRatio = 0.85;
 
 }  // namespace
 
@@ -26,10 +26,20 @@ double estimate_retained_bytes(double output_bytes, const ClusterProfile& cluste
   return cluster.holds_exports ? kExportSizeRatio * output_bytes : 0;
 }
 
-std::string describe_disk_refusal(const JobEstimate& estimate, const ClusterProfile& cluster) {
-  if (estimate.disk_bytes <= get_free_disk_bytes(cluster)) return {};
-  return format_text("the shuffle needs {} of disk, but the workers have {} free beside other jobs' output",
-                     format_byte_size(estimate.disk_bytes), format_byte_size(get_free_disk_bytes(cluster)));
+std::string describe_disk_refusal(const DiskDemand& demand, const ClusterProfile& cluster, double reserved_bytes) {
+  const double free_bytes = std::max(get_free_disk_bytes(cluster) - reserved_bytes, 0.0);
+  if (demand.scratch_bytes + demand.output_bytes <= free_bytes) return {};
+  std::string reason = format_text("the shuffle needs {} of disk", format_byte_size(demand.scratch_bytes));
+  const bool has_output = demand.output_bytes > 0;
+  if (has_output) {
+    reason += format_text(" and the {}output {}", cluster.stores_output ? "stored " : "",
+                          format_byte_size(demand.output_bytes));
+  }
+  reason += format_text(", but the workers have {} free beside other jobs' output", format_byte_size(free_bytes));
+  if (!demand.advice.empty()) reason += "; " + demand.advice;
+  if (has_output && cluster.stores_output) return reason + "; `run --output` stores no output";
+  if (has_output && cluster.holds_exports) return reason + "; the output directory is on the workers' file system";
+  return reason;
 }
 
 }  // namespace tercet

@@ -1,9 +1,15 @@
-// What jobs of any kind need of the workers' disks. Sizes are totals over the cluster.
+// What jobs of any kind need of the workers' disks, and whether it fits. Sizes are totals over the cluster.
 #pragma once
 
 #include "planning/plan.h"
 
 namespace tercet {
+
+struct DiskDemand {
+  double scratch_bytes = 0;  // The least with which the job runs.
+  double output_bytes = 0;   // What stays on the disks.
+  std::string advice;        // Ends a refusal.
+};
 
 double get_free_disk_bytes(const ClusterProfile& cluster);
 void subtract_free_disk_bytes(ClusterProfile& cluster, double size);
@@ -11,7 +17,7 @@ void subtract_free_disk_bytes(ClusterProfile& cluster, double size);
 // Returns what an output of `output_bytes` occupies when its job succeeds.
 double estimate_retained_bytes(double output_bytes, const ClusterProfile& cluster);
 
-// Returns the refusal_reason of a job whose scratch files exceed the free space, or an empty string.
-std::string describe_disk_refusal(const JobEstimate& estimate, const ClusterProfile& cluster);
+// Returns why `demand` does not fit the free space beside `reserved_bytes` of other jobs, or an empty string.
+std::string describe_disk_refusal(const DiskDemand& demand, const ClusterProfile& cluster, double reserved_bytes = 0);
 
 }  // namespace tercet

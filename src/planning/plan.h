@@ -116,6 +116,7 @@ struct RoundSpec {
 };
 
 class ReuseContext;
+struct DiskDemand;
 
 class PlanContext {
  public:
@@ -148,6 +149,11 @@ class PlanContext {
   virtual void finish_job_with_parts(JobIndex job, Json result, StageId round,
                                      std::vector<RankOffsets> rank_offsets) = 0;
   virtual void fail_job(JobIndex job, std::string message) = 0;
+  // These two are for a job whose size has been measured, before its shuffle.
+  virtual void refuse_job(JobIndex job, std::string message) { fail_job(job, std::move(message)); }
+  // Books `demand` in the leader's disk space ledger, which refuses the job if it does not fit beside other plans'
+  // output.
+  virtual void reserve_disk_space(JobIndex /*job*/, const DiskDemand& /*demand*/) {}
 };
 
 // Jobs of one dataset that share scans. An exception from `run`, or from a task function, fails those that have

@@ -60,7 +60,9 @@ void ModelPlan::add_step(TaskGraph& graph, size_t step_index) {
 
 void ModelPlan::apply_exports(TaskGraph& graph) {
   for (const auto& [attempt, worker] : std::exchange(new_exports_, {})) {
-    rounds_.at(attempt.stage).exported_parts.try_emplace(attempt.units[0], worker);
+    RoundRecord& round = rounds_.at(attempt.stage);
+    if (round.exported_parts.try_emplace(attempt.units[0], worker).second)
+      exported_bytes_[worker] += round.model->output_bytes / round.model->task_count;
     graph.acknowledge_part(graph.get_stage(get_id(), attempt.stage), {0, attempt.units[0]});
   }
   // The parts of a published job are left to plan_repair.
@@ -71,6 +73,30 @@ void ModelPlan::apply_exports(TaskGraph& graph) {
         if (part.second == machine) graph.invalidate_part(graph.get_stage(get_id(), id), {0, part.first}, 0);
         return part.second == machine;
       });
+    }
+  }
+}
+
+// A scan's output counts in full from its end, unless it fits its buffer. Its units are taken to be equally large.
+void ModelPlan::add_file_sizes(const TaskGraph& graph, std::span<double> sizes) const {
+  for (const auto& [worker, size] : exported_bytes_) sizes[worker] += size;
+  for (size_t index = delivered_step_count_; index < scan_ids_.size(); ++index) {
+    const StepModel& step = model_.steps[index];
+    StageId id = scan_ids_[index];
+    const UnitTable& units = graph.get_stage(get_id(), id).get_units();
+    double unit_bytes = 0;  // A repair's scan omits the partitions that no task reads.
+    for (const StageModel& round : step.rounds)
+      unit_bytes += round.input_bytes / static_cast<double>(units.get_unit_count());
+    for (const auto& [attempt_id, output] : units.get_outputs()) {
+      const double size = unit_bytes * static_cast<double>(output.units.size());
+      if (size > step.scan.buffer_bytes) sizes[output.worker] += size;
+    }
+    for (const StageModel& round : step.rounds) {
+      const Stage& stage = graph.get_stage(get_id(), ++id);
+      if (round.spilled_share == 0) continue;
+      for (const ScheduledTask* task : graph.get_tasks().list_stage_tasks(stage)) {
+        if (task->has_started()) sizes[task->worker] += round.spilled_share * round.input_bytes / round.task_count;
+      }
     }
   }
 }
@@ -90,7 +116,7 @@ bool ModelPlan::can_start_next_step() const {
 
 // Like `batch repair`, it repeats the samples and the whole scans, but only the tasks of the lost parts.
 PlanModel ModelPlan::plan_repair(const std::set<WorkerId>& lost_machines) const {
-  PlanModel repair{.batch_id = "repair", .dataset_index = model_.dataset_index};
+  PlanModel repair{.batch_id = "repair", .dataset_index = model_.dataset_index, .scratch_share = model_.scratch_share};
   std::vector<size_t> repeated_step_counts = {0};  // Among the first 0, 1, ... steps.
   bool has_lost_part = false;
   for (size_t index = 0; index < model_.steps.size(); ++index) {

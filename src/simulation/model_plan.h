@@ -19,6 +19,8 @@ class ModelPlan {
   void record_usage(const TaskGraph& graph, SimulationResult& result);
   void record_export(const AttemptName& attempt, WorkerId worker) { new_exports_.emplace_back(attempt, worker); }
   void record_machine_loss(WorkerId worker) { lost_machines_.push_back(worker); }
+  // Adds the plan's exports and scratch files to `sizes`, which is indexed by worker.
+  void add_file_sizes(const TaskGraph& graph, std::span<double> sizes) const;
   // Returns the plan that computes the parts on `lost_machines` again, which has no steps if there are none.
   PlanModel plan_repair(const std::set<WorkerId>& lost_machines) const;
 
@@ -52,6 +54,7 @@ class ModelPlan {
   size_t delivered_step_count_ = 0;
   std::vector<std::pair<AttemptName, WorkerId>> new_exports_;
   std::vector<WorkerId> lost_machines_;
+  std::map<WorkerId, double> exported_bytes_;
 };
 
 }  // namespace tercet::simulation

@@ -278,6 +278,8 @@ std::vector<PlanModel> model_plans(const Manifest& manifest, const DatasetProfil
     plan.run(recorder);
     const PlanModeler modeler(dataset->second, cluster, planning, samples);
     PlanModel& model = models.emplace_back();
+    model.scratch_share = plan.scratch_share;
+    model.has_filter = first_job.has_filter();
     model.dataset_index = std::distance(datasets.begin(), dataset);
     std::vector<const PlanRecorder::Step*> repeated_steps;
     for (const PlanRecorder::Step& step : recorder.get_steps()) {

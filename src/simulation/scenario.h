@@ -12,6 +12,7 @@ struct MachineModel {
   double disk_bytes_per_second = 0;  // Reads and writes together.
   double disk_operations_per_second = 0;
   bool has_tls = true;
+  double free_disk_bytes = std::numeric_limits<double>::infinity();  // For scratch files and exports.
 };
 
 struct DatasetModel {
@@ -51,6 +52,8 @@ struct PlanModel {
   double submit_seconds = 0;
   size_t dataset_index = 0;
   std::vector<StepModel> steps;
+  double scratch_share = 0;  // These two are for its ScratchReservation.
+  bool has_filter = false;
 };
 
 enum class FaultKind : uint8_t {
@@ -105,6 +108,7 @@ struct SimulationResult {
   double max_repeated_share = 0;     // Of any round with parts. At 1, the round budget is charged a further round.
   double recovery_wait_seconds = 0;  // While the oldest unfinished round with parts lacked a source.
   size_t scan_task_count = 0;
+  double peak_disk_bytes = 0;  // Of scratch files and exports, on the worker with the most.
   // The mean share of each resource's capacity that was used.
   double cpu_utilization = 0;
   double disk_utilization = 0;

@@ -1,7 +1,7 @@
 #include <ranges>
 
 #include "coordinator/scheduling/scheduler_core.h"
-#include "simulation/model_plan.h"
+#include "simulation/model_disks.h"
 #include "simulation/model_storage.h"
 #include "simulation/model_worker.h"
 
@@ -151,6 +151,7 @@ class Simulation {
     leader_->set_time(get_time());
     deliver_events();
     advance_plans();
+    disks_.check_space(plans_, leader_->get_graph(), result_);
     deliver_commands(leader_->run_pass());
   }
 
@@ -172,6 +173,7 @@ class Simulation {
   void advance_plans() {
     for (auto [plan, end_seconds] : std::views::zip(plans_, result_.plan_end_seconds)) {
       if (plan.is_finished() || result_.seconds < plan.get_model().submit_seconds) continue;
+      if (!plan.has_started() && !disks_.try_start_plan(plan)) continue;
       if (!plan.has_started()) plan.attach_leader(leader_->get_graph());
       plan.advance_plan(leader_->get_graph(), result_);
       end_seconds = result_.seconds;
@@ -228,6 +230,7 @@ class Simulation {
   const Scenario& scenario_;
   ModelStorage storage_;
   ModelExchange exchange_;
+  ModelDisks disks_{scenario_};
   std::vector<RackUplink> uplinks_;
   std::deque<ModelWorker> workers_;
   std::vector<Connection> connections_;  // By worker.

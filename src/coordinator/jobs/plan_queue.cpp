@@ -33,6 +33,38 @@ PlanQueue::PlanQueue(const LeaderServices& services, std::shared_ptr<JobTable> t
 
 PlanQueue::~PlanQueue() = default;
 
+void PlanQueue::add_plan(QueuedPlan plan) {
+  if (!space_) {
+    space_ = std::make_unique<BatchSpaceAccount>(services_.storage.get_disk_space(), table_->get_cluster_profile(0),
+                                                 table_->get_submission().submit_unix_ms);
+  }
+  for (const auto lock = table_->lock_jobs(); const JobIndex index : plan.plan.jobs) {
+    const JobEntry* job = table_->get_submission().repair ? nullptr : table_->find_active_job(index);
+    if (job != nullptr) space_->set_output_bytes(index, job->estimate.retained_bytes);
+  }
+  queued_plans_.push_back(std::move(plan));
+}
+
+void PlanQueue::set_scratch_suspended(bool is_suspended) {
+  if (space_) space_->set_suspended(is_suspended);
+}
+
+void PlanQueue::reserve_disk_space(bool was_admitted, JobEntry& job, const DiskDemand& demand) {
+  if (table_->get_submission().repair) return;
+  job.estimate.retained_bytes = demand.output_bytes;
+  if (was_admitted) return space_->set_output_bytes(job.spec.index, demand.output_bytes);
+  const std::string reason = space_->try_book_demand(job.spec.index, demand, get_unix_milliseconds());
+  if (!reason.empty()) job.lifecycle.end_with_error(OutcomeKind::kRefused, reason);
+}
+
+void PlanQueue::release_unused_outputs(std::span<const JobIndex> jobs) {
+  for (const auto lock = table_->lock_jobs(); const JobIndex index : jobs) {
+    const JobEntry* job = table_->find_job(index);
+    if (job != nullptr && job->lifecycle.has_outcome() && !job->lifecycle.has_succeeded())
+      space_->set_output_bytes(index, 0);
+  }
+}
+
 void PlanQueue::start_plans() {
   running_plans_.remove_if([](const RunningPlan& plan) { return plan.is_finished.load(); });
   const auto has_active_job = [&](const QueuedPlan& queued) {
@@ -54,9 +86,8 @@ void PlanQueue::start_plans() {
     if (!memory) return;
     if (!queued.scratch) {
       const JobSpec& first_job = table_->get_manifest().jobs[queued.plan.jobs[0]];
-      queued.scratch =
-          std::make_unique<ScratchReservation>(services_.storage.get_disk_space(), scratch_owner_, first_job.priority,
-                                               queued.plan.scratch_share, first_job.has_filter());
+      queued.scratch = std::make_unique<ScratchReservation>(*space_, first_job.priority, queued.plan.scratch_share,
+                                                            first_job.has_filter());
     }
     if (!queued.scratch->try_acquire_share()) return;
     if (!try_start_plan(queued, std::move(*memory))) return;
@@ -70,15 +101,18 @@ bool PlanQueue::try_start_plan(QueuedPlan& queued, Reservation memory) {
   std::promise<bool> should_run;
   try {
     evaluate_failpoint("plan.before_start_thread");
-    plan.thread = std::jthread([&plan, future = should_run.get_future(), signal = table_->get_signal()]() mutable {
-      if (future.get()) plan.run->run_plan();
-      plan.is_finished = true;
-      signal->notify_change();
-    });
+    plan.thread =
+        std::jthread([this, &plan, jobs, future = should_run.get_future(), signal = table_->get_signal()]() mutable {
+          if (future.get()) plan.run->run_plan();
+          release_unused_outputs(jobs);
+          plan.is_finished = true;
+          signal->notify_change();
+        });
     thread_failure_time_.reset();
     plan.scratch = std::move(queued.scratch);
     plan.run = std::make_unique<PlanRun>(services_, table_, std::move(queued.plan), queued.index, queued.revision,
                                          std::move(queued.snapshot), queued.is_resumed);
+    plan.run->set_disk_space_handler(std::bind_front(&PlanQueue::reserve_disk_space, this));
     evaluate_failpoint("plan.before_start");
     should_run.set_value(true);
   } catch (const std::exception& exception) {
@@ -111,6 +145,7 @@ void PlanQueue::visit_running_plans(void (PlanRun::*method)()) {
 void PlanQueue::join_plans() {
   queued_plans_.clear();
   running_plans_.clear();
+  space_.reset();
 }
 
 }  // namespace tercet

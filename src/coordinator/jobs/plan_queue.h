@@ -29,11 +29,12 @@ class PlanQueue {
   PlanQueue(const LeaderServices& services, std::shared_ptr<JobTable> table);
   ~PlanQueue();
 
-  void add_plan(QueuedPlan plan) { queued_plans_.push_back(std::move(plan)); }
+  // Books the estimated output of the plan's jobs in the ledger.
+  void add_plan(QueuedPlan plan);
   // Frees the plans that have finished, and starts those that fit. A plan waits for its thread up to the stall timeout.
   // If it cannot start, it aborts its jobs.
   void start_plans();
-  void set_scratch_suspended(bool is_suspended) { scratch_owner_.is_suspended = is_suspended; }
+  void set_scratch_suspended(bool is_suspended);
   void visit_running_plans(void (PlanRun::*method)());
   // Drops the queued plans, and waits for the running ones.
   void join_plans();
@@ -43,10 +44,13 @@ class PlanQueue {
 
   // Returns false, and leaves `queued` unchanged, if the plan must wait for a thread.
   bool try_start_plan(QueuedPlan& queued, Reservation memory);
+  // See PlanContext::reserve_disk_space. A plan's thread calls it under the table's lock.
+  void reserve_disk_space(bool was_admitted, JobEntry& job, const DiskDemand& demand);
+  void release_unused_outputs(std::span<const JobIndex> jobs);
 
   LeaderServices services_;
   std::shared_ptr<JobTable> table_;
-  ScratchOwner scratch_owner_;
+  std::unique_ptr<BatchSpaceAccount> space_;  // From the first plan until join_plans.
   std::deque<QueuedPlan> queued_plans_;
   std::list<RunningPlan> running_plans_;
   std::optional<Clock::time_point> thread_failure_time_;  // The first since a thread has last started.

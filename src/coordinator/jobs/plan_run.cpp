@@ -562,4 +562,13 @@ void PlanRun::fail_job(JobIndex job, std::string message) {
   update_job(job, [&](JobEntry& entry) { entry.lifecycle.end_with_error(OutcomeKind::kFailed, message); });
 }
 
+void PlanRun::refuse_job(JobIndex job, std::string message) {
+  update_job(job, [&](JobEntry& entry) { entry.lifecycle.end_with_error(OutcomeKind::kRefused, message); });
+}
+
+void PlanRun::reserve_disk_space(JobIndex job, const DiskDemand& demand) {
+  const bool is_replay = ledger_.find_result(parameter_hashes_.size() - 1) != nullptr;
+  update_job(job, [&](JobEntry& entry) { disk_space_handler_(is_replay, entry, demand); });
+}
+
 }  // namespace tercet

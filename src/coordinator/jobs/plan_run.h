@@ -15,6 +15,9 @@ class PlanRun final : public PlanContext {
   PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
           uint32_t revision, std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed);
   const std::string& get_id() const { return id_; }
+  // Implements reserve_disk_space under the table's lock. The flag says that an earlier leader has admitted the job.
+  using DiskSpaceHandler = std::function<void(bool, JobEntry&, const DiskDemand&)>;
+  void set_disk_space_handler(DiskSpaceHandler handler) { disk_space_handler_ = std::move(handler); }
   // Returns when the outcomes of the plan's jobs are durable, and the scheduler has forgotten the plan.
   void run_plan();
   // These four are for the batch's supervisor, which does not hold the table's lock.
@@ -39,6 +42,8 @@ class PlanRun final : public PlanContext {
   void finish_job(JobIndex job, Json result) override;
   void finish_job_with_parts(JobIndex job, Json result, StageId round, std::vector<RankOffsets> rank_offsets) override;
   void fail_job(JobIndex job, std::string message) override;
+  void refuse_job(JobIndex job, std::string message) override;
+  void reserve_disk_space(JobIndex job, const DiskDemand& demand) override;
 
  private:
   // Like JobTable::wait_until. Meanwhile it writes the checkpoints that tasks wait for, sooner than the supervisor
@@ -85,6 +90,7 @@ class PlanRun final : public PlanContext {
   std::string id_;
   Scheduler& scheduler_;
   RoundLedger ledger_;
+  DiskSpaceHandler disk_space_handler_;
   std::unique_ptr<ReuseContext> reuse_context_;  // Set while a plan of incremental jobs runs.
   std::map<JobIndex, WordBounds> time_bounds_;
   std::optional<SortReuse> sort_reuse_;  // Of the first job. The others have the same extent.

@@ -62,6 +62,11 @@ void RoundStage::confirm_checkpoint(Scheduler& scheduler, const StageMeasurement
                                 std::vector(std::from_range, checkpoint.unmeasured_attempts | std::views::keys));
 }
 
+size_t BudgetRound::count_probe_windows(JobIndex job) const {
+  const auto is_shuffle = [&](const RoundStage& stage) { return stage.get_meter().is_full_shuffle(job); };
+  return std::ranges::find_if(stages, is_shuffle) - stages.begin();
+}
+
 JobMeasurement BudgetRound::measure_job(JobIndex job) const {
   JobMeasurement total;
   for (const RoundStage& stage : stages) {
@@ -76,7 +81,8 @@ uint64_t BudgetRound::count_repeated_shuffles(JobIndex job, uint64_t JobMeasurem
   uint64_t retry_bytes = 0;
   uint64_t input_bytes = 0;
   uint64_t measured_window_count = 0;
-  for (const RoundStage& stage : stages) {
+  const size_t probe_count = count_probe_windows(job);
+  for (const RoundStage& stage : stages | std::views::drop(probe_count)) {
     const auto& jobs = stage.get_meter().get_measurement().jobs;
     if (!jobs.contains(job)) continue;
     retry_bytes += jobs.at(job).*repeated_bytes;
@@ -84,7 +90,7 @@ uint64_t BudgetRound::count_repeated_shuffles(JobIndex job, uint64_t JobMeasurem
     measured_window_count += jobs.at(job).input_bytes > 0 || stage.get_status().has_all_reports ? 1 : 0;
   }
   // A window whose input does not exist yet is taken to be as large as the others.
-  return input_bytes == 0 ? 0 : retry_bytes * measured_window_count / (input_bytes * window_count);
+  return input_bytes == 0 ? 0 : retry_bytes * measured_window_count / (input_bytes * (window_count - probe_count));
 }
 
 uint64_t count_repeated_shuffles(std::span<const std::shared_ptr<BudgetRound>> rounds, JobIndex job,

@@ -48,7 +48,9 @@ struct BudgetRound {
   std::deque<RoundStage> stages;  // Those that have started.
   int64_t open_unix_ms = get_unix_milliseconds();
 
-  bool is_full_shuffle(JobIndex job) const { return stages.front().get_meter().is_full_shuffle(job); }
+  bool is_full_shuffle(JobIndex job) const { return count_probe_windows(job) < stages.size(); }
+  // Returns the number of stages before the first one that is a full shuffle for `job`.
+  size_t count_probe_windows(JobIndex job) const;
   // Returns the sum over the stages.
   JobMeasurement measure_job(JobIndex job) const;
   // Returns how often retries have repeated the round, if it is a full shuffle for `job`.

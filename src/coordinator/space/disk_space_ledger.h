@@ -12,6 +12,7 @@
 
 namespace tercet {
 
+class BatchSpaceAccount;
 class ScratchReservation;
 
 // What a worker last reported about its file system.
@@ -87,6 +88,7 @@ class DiskSpaceLedger {
   std::optional<PlanningSpace> get_planning_space(const OutputDestination& output) const;
 
  private:
+  friend class BatchSpaceAccount;
   friend class ScratchReservation;
 
   struct FileSystem {
@@ -122,6 +124,7 @@ class DiskSpaceLedger {
   double output_demand_bytes_ = 0;
   double peak_demand_bytes_ = 0;
   Clock::time_point peak_demand_time_;
+  std::vector<const BatchSpaceAccount*> batch_accounts_;
   std::vector<const ScratchReservation*> scratch_reservations_;  // Oldest first.
 };
 

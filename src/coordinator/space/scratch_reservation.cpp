@@ -16,12 +16,17 @@ constexpr uint64_t kMaxPlanUnits = 80 * kUnitsPerPercent;
 constexpr double kScratchMargin = 2;
 // A higher priority can take the margins of the lower ones.
 constexpr auto kAllPrioritiesTotalUnits = static_cast<uint64_t>(kScratchMargin * kTotalUnits);
+// Beside a plan of kMaxPlanUnits, smaller plans of its batch can take most of the margins, so that they share its
+// scans.
+constexpr uint64_t kMaxScanSharingPlanUnits = 30 * kUnitsPerPercent;
+constexpr uint64_t kScanSharingTotalUnits = 130 * kUnitsPerPercent;
+constexpr uint64_t kScanSharingDemandUnits = 180 * kUnitsPerPercent;
 
 }  // namespace
 
-ScratchReservation::ScratchReservation(DiskSpaceLedger& ledger, const ScratchOwner& owner, int64_t priority,
-                                       double scratch_share, bool has_filter)
-    : ledger_(ledger),
+ScratchReservation::ScratchReservation(const BatchSpaceAccount& owner, int64_t priority, double scratch_share,
+                                       bool has_filter)
+    : ledger_(owner.get_ledger()),
       owner_(owner),
       priority_(priority),
       demand_units_(static_cast<uint64_t>(std::min(scratch_share, 1.0) * kAllPrioritiesTotalUnits)),
@@ -42,10 +47,16 @@ bool ScratchReservation::try_acquire_share() {
   uint64_t small_plan_units = 0;
   uint64_t large_plan_units = 0;
   uint64_t lower_priority_units = 0;
+  uint64_t total_demand_units = demand_units_;
+  bool can_share_scans = false;
   for (bool is_older = true; const ScratchReservation* other : ledger_.scratch_reservations_) {
     if (other == this) is_older = false;
     const bool has_other_owner = &other->owner_ != &owner_;
-    if (has_other_owner && other->owner_.is_suspended) continue;
+    if (has_other_owner && other->owner_.is_suspended()) continue;
+    if (other->is_granted_) {
+      total_demand_units += other->demand_units_;
+      can_share_scans |= !has_other_owner && other->units_ == kMaxPlanUnits && units_ <= kMaxScanSharingPlanUnits;
+    }
     if (has_other_owner && other->priority_ < priority_) {
       if (other->is_granted_) lower_priority_units += other->demand_units_;
     } else if (other->is_granted_ || (!is_small && (is_older || other->priority_ > priority_))) {
@@ -60,6 +71,8 @@ bool ScratchReservation::try_acquire_share() {
     is_granted_ = total_units <= kLargePlanTotalUnits &&
                   (lower_priority_units == 0 ||
                    total_units - units_ + demand_units_ + lower_priority_units <= kAllPrioritiesTotalUnits);
+    is_granted_ |=
+        can_share_scans && total_units <= kScanSharingTotalUnits && total_demand_units <= kScanSharingDemandUnits;
   }
   return is_granted_;
 }

@@ -1,16 +1,8 @@
 #pragma once
 
-#include <atomic>
-
-#include "coordinator/space/disk_space_ledger.h"
+#include "coordinator/space/batch_space_account.h"
 
 namespace tercet {
-
-// The reservations of one batch.
-struct ScratchOwner {
-  // While it is set, other batches ignore the reservations, because nothing releases them.
-  std::atomic<bool> is_suspended = false;
-};
 
 // A plan's entry in the ledger, which requests a share of the workers' free disk space. The plans of all batches divide
 // that space, because plans that overcommit it each keep a partial shuffle, and none finishes. Requests are granted by
@@ -19,8 +11,7 @@ struct ScratchOwner {
 class ScratchReservation {
  public:
   // With `has_filter`, `scratch_share` is only the worst case.
-  ScratchReservation(DiskSpaceLedger& ledger, const ScratchOwner& owner, int64_t priority, double scratch_share,
-                     bool has_filter = false);
+  ScratchReservation(const BatchSpaceAccount& owner, int64_t priority, double scratch_share, bool has_filter = false);
   ScratchReservation(const ScratchReservation&) = delete;
   ~ScratchReservation();
 
@@ -29,7 +20,7 @@ class ScratchReservation {
 
  private:
   DiskSpaceLedger& ledger_;
-  const ScratchOwner& owner_;
+  const BatchSpaceAccount& owner_;
   int64_t priority_;
   uint64_t demand_units_;
   uint64_t units_;  // The demand, limited so that plans of one priority can start.

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "jobs/components/components_plan.h"
 #include "jobs/word_bounds.h"
+#include "planning/disk_demand.h"
 #include "planning/job_kind.h"
 #include "planning/time_estimate.h"
 
@@ -172,6 +173,8 @@ class JobPlanner {
     const double link_rate = cluster_.network_bytes_per_second * cluster_.worker_count / cluster_.machine_count;
     estimate.serial_seconds = cost.serial_seconds + cost.merged_bytes / link_rate;
     estimate.refusal_reason = find_refusal(method, cost);
+    if (estimate.refusal_reason.empty() && estimate.full_shuffle_count > 0)
+      estimate.refusal_reason = describe_disk_refusal({.scratch_bytes = estimate.disk_bytes}, cluster_);
     return estimate.refusal_reason.empty() ? std::optional(std::move(plan)) : std::nullopt;
   }
 

@@ -1,11 +1,14 @@
 #include "jobs/grouping/grouping_plan.h"
 
+#include <cmath>
 #include <ranges>
 
 #include "base/hash.h"
 #include "base/message.h"
 #include "jobs/grouping/kept_groups.h"
 #include "jobs/grouping/top_rows.h"
+#include "jobs/size_probe.h"
+#include "planning/disk_demand.h"
 #include "planning/job_kind.h"
 #include "planning/row_formatter.h"
 #include "planning/summary_planner.h"
@@ -20,15 +23,50 @@ StageSpec encode_stage(const PlannedStage<Parameters>& planned) {
   return stage;
 }
 
+// Reserves the job's disk space. Returns false if the job has ended before that.
+bool run_probe(PlanContext& context, GroupProbe& probe, GroupingPlan& plan) {
+  const JobIndex job = plan.job.spec.job;
+  const StageId shuffle = context.define_scan(plan_scan_probe(encode_stage(plan.scan)));
+  const StageId sample = probe.round.parameters.input = context.define_scan(encode_stage(probe.scan));
+  const StageId round =
+      context.start_round({.name = plan.sample && !plan.samples_in_first_round ? "sample" : plan.rounds.front().name,
+                           .jobs = {job},
+                           .inputs = {shuffle, sample},
+                           .stage = plan_task_probe(encode_stage(probe.round), 0, shuffle),
+                           .task_parameters = std::vector<Bytes>(1),
+                           .window_count = plan.sample && plan.samples_in_first_round ? 3U : 2U});
+  plan.started_window_count = 1;
+  for (const StageId scan : {shuffle, sample}) context.release_stage(scan);
+  const std::optional<std::vector<Bytes>> reports = context.wait_for_round(round);
+  if (!reports) return false;
+  const auto report = decode_message<ProbeReport>(reports->at(0));
+  // The sampled keys are further apart than all keys, so each takes up to this much more.
+  const double gap_bytes = -std::log2(probe.sample_rate) / 8;
+  const auto row_count = static_cast<double>(decode_message<GroupReport>(report.task_report).output_row_count);
+  const double group_bytes =
+      std::max(static_cast<double>(report.task_bytes) - gap_bytes * row_count, 0.0) / probe.sample_rate;
+  context.reserve_disk_space(
+      job, {.scratch_bytes = static_cast<double>(report.scan_bytes) + std::min(group_bytes, probe.max_later_bytes),
+            .output_bytes = probe.retained_ratio * group_bytes});
+  return true;
+}
+
+// Starts `spec` as the next window of the round that the probe has opened, or else as it is.
+StageId start_window(PlanContext& context, GroupingPlan& plan, RoundSpec spec) {
+  spec.window_index += std::exchange(plan.started_window_count, 0);
+  return context.start_round(std::move(spec));
+}
+
 // Sets the last round's splitters and task count, and the split groups. Returns false if the job has ended.
 bool run_sample(PlanContext& context, GroupSample& sample, GroupingPlan& plan) {
   const StageId scan = sample.round.parameters.input = context.define_scan(encode_stage(sample.scan));
-  const StageId round = context.start_round({.name = "sample",
-                                             .jobs = {plan.job.spec.job},
-                                             .inputs = {scan},
-                                             .stage = encode_stage(sample.round),
-                                             .task_parameters = std::vector<Bytes>(1),
-                                             .window_index = plan.samples_in_first_round ? 1U : 0U});
+  const StageId round = start_window(context, plan,
+                                     {.name = "sample",
+                                      .jobs = {plan.job.spec.job},
+                                      .inputs = {scan},
+                                      .stage = encode_stage(sample.round),
+                                      .task_parameters = std::vector<Bytes>(1),
+                                      .window_index = plan.samples_in_first_round ? 1U + plan.probe.has_value() : 0U});
   context.release_stage(scan);
   const std::optional<std::vector<Bytes>> reports = context.wait_for_round(round);
   if (!reports) return false;
@@ -50,8 +88,8 @@ bool run_sample(PlanContext& context, GroupSample& sample, GroupingPlan& plan) {
   return true;
 }
 
-StageId start_reduce_round(PlanContext& context, GroupRound& round, StageId input, uint32_t window_count,
-                           bool is_repetition = false) {
+StageId start_reduce_round(PlanContext& context, GroupingPlan& plan, GroupRound& round, StageId input,
+                           uint32_t window_count, bool is_repetition = false) {
   const JobIndex job = round.parameters.spec.job;
   round.parameters.input = input;
   RoundSpec spec{.name = round.name,
@@ -70,7 +108,7 @@ StageId start_reduce_round(PlanContext& context, GroupRound& round, StageId inpu
   if (round.is_full_shuffle) spec.full_shuffle_jobs = {job};
   if (const auto& layout = round.parameters.part_layout)
     spec.part_outputs.push_back({.job = job, .layout = {.schema = layout->output_schema, .has_sign = false}});
-  return context.start_round(std::move(spec));
+  return start_window(context, plan, std::move(spec));
 }
 
 Json format_group_key(const GroupingPlan& plan, Row key) {
@@ -121,7 +159,7 @@ GroupReport merge_reports(std::span<const Bytes> encoded_reports) {
 
 // Gives each split group to the last round's task of its part. Returns false if the job has ended.
 bool run_pieces_round(PlanContext& context, GroupingPlan& plan, StageId scan) {
-  const StageId stage = start_reduce_round(context, plan.pieces_round.value(), scan, 1);
+  const StageId stage = start_reduce_round(context, plan, plan.pieces_round.value(), scan, 1);
   const std::optional<std::vector<Bytes>> reports = context.wait_for_round(stage);
   if (!reports) return false;
   const CombinerOptions& output = plan.scan.parameters.output;
@@ -142,7 +180,7 @@ std::optional<std::vector<Bytes>> run_round(PlanContext& context, GroupingPlan& 
   const bool is_first = &round == &plan.rounds.front();
   const bool has_sample = plan.sample && plan.samples_in_first_round && is_first && !is_repetition;
   const StageId input =
-      std::exchange(stage, start_reduce_round(context, round, stage, has_sample ? 2 : 1, is_repetition));
+      std::exchange(stage, start_reduce_round(context, plan, round, stage, has_sample ? 2 : 1, is_repetition));
   // The outputs of rounds stay, since one lost output or part would otherwise repeat a whole shuffle.
   if (is_first) context.release_stage(input);
   if (has_sample && !run_sample(context, plan.sample.value(), plan)) return std::nullopt;
@@ -189,6 +227,7 @@ std::optional<std::vector<Bytes>> run_first_round(PlanContext& context, Grouping
 
 void run_grouping_plan(PlanContext& context, GroupingPlan plan) {
   const JobIndex job = plan.job.spec.job;
+  if (plan.probe && !run_probe(context, *plan.probe, plan)) return;
   if (plan.sample && !plan.samples_in_first_round && !run_sample(context, *plan.sample, plan)) return;
   StageId stage = 0;
   GroupReport report;

@@ -27,9 +27,21 @@ struct GroupSample {
   PlannedStage<GroupSplitterParameters> round;
 };
 
+// Measures a job whose worst case exceeds the free disk space. No other stage reads its output, so it is the first
+// window of the job's first round.
+struct GroupProbe {
+  PlannedStage<GroupScanParameters> scan;  // Of all records of a sample of the groups.
+  PlannedStage<GroupReduceParameters> round;
+  double sample_rate = 1;
+  double retained_ratio = 0;   // The disk space of the job's output, relative to the size of all groups.
+  double max_later_bytes = 0;  // What the rounds after the first can receive.
+};
+
 struct GroupingPlan {
   GroupedJob job;
   Schema schema;  // The dataset's.
+  std::optional<GroupProbe> probe;
+  uint32_t started_window_count = 0;  // Of the next round.
   std::optional<GroupSample> sample;
   PlannedStage<GroupScanParameters> scan;
   std::vector<GroupRound> rounds;

@@ -31,6 +31,7 @@ constexpr double kPreferredTaskRowCount = 500'000;
 constexpr double kMaxTaskCount = 16'384;
 constexpr double kSampledRowsPerPart = 1024;
 constexpr double kMinSampledRowCount = 262'144;
+constexpr double kMaxProbeDiskShare = 0.05;  // Of the free space, for the sample of a GroupProbe.
 constexpr double kScanSecondsPerRecord = 20e-9;
 // An incremental job keeps its rows unless they exceed both this count and half of the records.
 constexpr double kSmallSummaryRowCount = 1e6;
@@ -109,6 +110,41 @@ class GroupingPlanner {
     if (estimate.planned_rounds > job_.round_budget)
       estimate.refusal_reason = describe_round_refusal(job_, estimate.planned_rounds);
     return estimate;
+  }
+
+  // Adds a probe unless the job's worst case fits the disks, beside as large an output of each of `job_count` jobs.
+  void add_probe(const JobEstimate& estimate, size_t job_count) {
+    if (plan_.incremental_job) return;  // A probe would scan the days that its summaries cover.
+    const double free_bytes = get_free_disk_bytes(cluster_);
+    const double output_bytes =
+        static_cast<double>(job_count) * estimate_retained_bytes(estimate.output_bytes, cluster_);
+    const bool fits = estimate.full_shuffle_count == 0 || estimate.disk_bytes + output_bytes <= free_bytes;
+    if (fits && !evaluate_failpoint("grouping.force_probe")) return;
+    const double row_count = std::min(1 + kMaxProbeDiskShare * free_bytes / get_row_bytes(false),
+                                      std::min(kMinSampledRowCount, record_count_ / 2));
+    const double rate = row_count / record_count_;
+    // The sample has each group's count and sums, but neither its items nor the job's limit.
+    GroupingSpec spec{.job = spec_.job,
+                      .group_bounds = spec_.group_bounds,
+                      .value_bounds = spec_.value_bounds,
+                      .limb_bit_count = spec_.limb_bit_count,
+                      .figures = {Figure()}};
+    spec.value_bounds.resize(spec_.get_value_count(true));
+    RecordMapping source = plan_.scan.parameters.source;
+    source.key_words.resize(spec.group_bounds.size());
+    CombinerOptions output{.job = spec.job,
+                           .key_word_count = static_cast<uint32_t>(spec.group_bounds.size()),
+                           .value_count = static_cast<uint32_t>(spec.value_bounds.size()),
+                           .max_hash = static_cast<uint64_t>(rate * 0x1p64)};
+    GroupProbe& probe = plan_.probe.emplace(plan_scan(std::move(source), output, record_count_));
+    probe.sample_rate = rate;
+    probe.retained_ratio = plan_.job.has_parts && !spec_.limit ? estimate_retained_bytes(1, cluster_) : 0;
+    probe.max_later_bytes = plan_.rounds.size() > 1 ? plan_.rounds[1].input_row_count * get_row_bytes(false) : 0;
+    const size_t table_bytes = size_table(output, row_count, get_slot_bytes() / kReduceOutputDivisor);
+    const size_t sorter_bytes = size_sorter(spec.list_row_bounds(false), row_count, get_slot_bytes() / 2);
+    probe.round.parameters = {.spec = std::move(spec), .sorter_bytes = sorter_bytes, .output = output};
+    probe.round.stage = {.function = "grouping.reduce",
+                         .memory_bytes = table_bytes + sorter_bytes + get_group_reduce_bytes(probe.round.parameters)};
   }
 
   GroupingPlan take_plan() { return std::move(plan_); }
@@ -441,6 +477,7 @@ std::pair<PlanningResult, size_t> plan_with_disk_share(std::span<const JobSpec> 
         if (estimate.refusal_reason.empty()) break;
       }
       if (!estimate.refusal_reason.empty()) continue;
+      planner.value().add_probe(estimate, jobs.size());
       GroupingPlan plan = planner.value().take_plan();
       third_shuffle_count += plan.samples_in_first_round ? 1 : 0;
       result.plans.push_back(

@@ -7,6 +7,7 @@
 #include "base/message.h"
 #include "base/units.h"
 #include "jobs/quantiles/percentile_selector.h"
+#include "planning/disk_demand.h"
 #include "record/value.h"
 #include "sort/external_sorter.h"
 
@@ -192,18 +193,20 @@ void OrderExecution::choose_layouts(const std::vector<bool>& is_sampled) {
 }
 
 void OrderExecution::fail_oversized_series(const std::multimap<double, uint32_t>& series_by_shuffle_bytes) {
+  constexpr const char* kAdvice = "with rounds=3, percentiles need no full shuffle";
   auto free_bytes = static_cast<double>(plan_.cluster.total_free_disk_bytes);
   for (const auto& [shuffle_bytes, index] : series_by_shuffle_bytes) {
     if (shuffle_bytes <= free_bytes) {
+      for (const OrderJob& job : plan_.series[index].jobs)
+        context_.reserve_disk_space(job.index, {.scratch_bytes = shuffle_bytes, .advice = kAdvice});
       free_bytes -= shuffle_bytes;
       continue;
     }
     states_[index].layout = {};
-    const std::string message = format_text(
-        "the shuffle needs at least {} of disk, but the workers have {} free beside smaller jobs; with rounds=3, "
-        "percentiles need no full shuffle",
-        format_byte_size(shuffle_bytes), format_byte_size(free_bytes));
-    for (const OrderJob& job : plan_.series[index].jobs) context_.fail_job(job.index, message);
+    const std::string message =
+        format_text("the shuffle needs at least {} of disk, but the workers have {} free beside smaller jobs; {}",
+                    format_byte_size(shuffle_bytes), format_byte_size(free_bytes), kAdvice);
+    for (const OrderJob& job : plan_.series[index].jobs) context_.refuse_job(job.index, message);
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/failpoint.h"
 #include "base/message.h"
+#include "jobs/sort/disk_admission.h"
 #include "jobs/sort/result.h"
 #include "planning/time_estimate.h"
 
@@ -30,14 +31,6 @@ struct SampledShuffle {
   uint32_t started_stage_count = 0;
   std::vector<std::vector<PartReport>> reports;  // By job, then by part.
   bool has_ended = false;                        // Its jobs were cancelled or aborted.
-
-  // Returns a bound on the size of the shuffle files of `window`.
-  double bound_bytes(KeyWindow window) const {
-    const SortShape& shape = sort.shape;
-    const bool is_whole = window.get_part_count() == shape.counts.part_count;
-    return static_cast<double>(shape.row_count) * (is_whole ? shape.mean_row_bytes : shape.max_row_bytes) *
-           window.get_part_count() / shape.counts.part_count;
-  }
 };
 
 struct ShuffleWindow {
@@ -53,13 +46,17 @@ struct ShuffleWindow {
 struct ScanGroup {
   std::vector<ShuffleWindow> windows;
   double shuffle_bytes = 0;
+  double part_bytes = 0;  // Of all its jobs.
   uint64_t row_count = 0;
   StageId scan = 0;  // One of those that all its stages read.
 
   void add_window(const ShuffleWindow& window) {
     const SortShape& shape = window.shuffle->sort.shape;
     windows.push_back(window);
-    shuffle_bytes += window.shuffle->bound_bytes(window.parts);
+    const double window_bytes = shape.estimate_window_bytes(window.parts);
+    shuffle_bytes += window_bytes;
+    for (const uint64_t job_row_count : window.shuffle->row_counts)
+      part_bytes += window_bytes * static_cast<double>(job_row_count) / static_cast<double>(shape.row_count + 1);
     row_count += Uint128{shape.row_count} * window.parts.get_part_count() / shape.counts.part_count;
   }
 };
@@ -108,7 +105,7 @@ class SortPlanRun {
     do {
       series.push_back(take_ordered_shuffles(shuffles, true));
     } while (!series.back().empty());
-    std::vector<ScanGroup> groups = form_groups(shuffles);
+    std::vector<ScanGroup> groups = divide_groups(form_groups(shuffles));
     count_stages(groups);
     for (ScanGroup& group : groups) {
       std::vector scans = {plan_group_scan(group).value()};
@@ -271,7 +268,9 @@ class SortPlanRun {
     std::vector<size_t> sharing_indexes;
     for (size_t index = 0; index < family.jobs.size(); ++index) {
       const SortShape& shape = reports[index].shape;
-      if (!reserve_disk(family.jobs[index], shape)) continue;
+      if (!admit_sampled_job(context_, disk_,
+                             {family.jobs[index], family.sizings[index], reports[index], dataset_, cluster_}))
+        continue;
       // A job with few records gains nothing, and would get many tiny parts.
       if (shape.row_count >= kMinPartRowCount * reports.back().shape.counts.part_count) {
         sharing_indexes.push_back(index);
@@ -281,15 +280,6 @@ class SortPlanRun {
     }
     if (!sharing_indexes.empty())
       add_shuffle(sharing_indexes.size() > 1 ? family.jobs.size() : sharing_indexes[0], sharing_indexes);
-  }
-
-  // Only the sample shows how many records pass a filter.
-  bool reserve_disk(const SortJob& job, const SortShape& shape) {
-    if (!job.has_filter) return true;
-    const auto reservation =
-        disk_.reserve_bytes(static_cast<double>(shape.row_count) * shape.mean_row_bytes, job.layout.has_rank);
-    if (!reservation) context_.fail_job(job.spec.get_first_job(), reservation.error());
-    return reservation.has_value();
   }
 
   std::optional<StageSpec> plan_group_scan(const ScanGroup& group) const {
@@ -305,21 +295,13 @@ class SortPlanRun {
   bool can_extend_group(ScanGroup group, const ShuffleWindow& window) const {
     group.add_window(window);
     return static_cast<double>(group.row_count) <= kMaxScanSelectivity * static_cast<double>(dataset_.record_count) &&
-           group.shuffle_bytes <= disk_.get_window_bytes() && plan_group_scan(group);
+           group.shuffle_bytes <= disk_.get_current_window_bytes() && plan_group_scan(group);
   }
 
   // From the largest sort to the smallest, adds each to the smallest group that has room for it.
   std::vector<ScanGroup> form_groups(const Shuffles& shuffles) const {
     std::vector<ScanGroup> groups;
     for (const auto& shuffle : shuffles) {
-      const SortShape& shape = shuffle->sort.shape;
-      if (shuffle->bound_bytes(shuffle->sort.window) > disk_.get_window_bytes()) {
-        const uint32_t window_count = std::min(
-            disk_.count_windows(static_cast<double>(shape.row_count) * shape.max_row_bytes), shape.counts.part_count);
-        for (uint32_t index = 0; index < window_count; ++index)
-          groups.emplace_back().add_window({shuffle, shuffle->sort.window.select_share(index, window_count)});
-        continue;
-      }
       ScanGroup* smallest = nullptr;
       for (ScanGroup& group : groups) {
         if ((smallest == nullptr || group.row_count < smallest->row_count) &&
@@ -333,13 +315,32 @@ class SortPlanRun {
     return groups;
   }
 
+  // Divides each group into the key windows that fit beside the output of the earlier ones.
+  std::vector<ScanGroup> divide_groups(const std::vector<ScanGroup>& whole_groups) const {
+    std::vector<ScanGroup> groups;
+    DiskBudget disk = disk_;
+    for (const ScanGroup& whole : whole_groups) {
+      for (double begin = 0; const double end : disk.list_window_ends(whole.shuffle_bytes, whole.part_bytes)) {
+        ScanGroup group;
+        for (const ShuffleWindow& window : whole.windows) {
+          const KeyWindow parts = select_parts_by_size(window.shuffle->sort.shape, begin, end);
+          if (parts.get_part_count() > 0) group.add_window({window.shuffle, parts});
+        }
+        if (!group.windows.empty()) groups.push_back(std::move(group));
+        begin = end;
+      }
+      disk.start_window(whole.part_bytes);
+    }
+    return groups;
+  }
+
   // Waits until `shuffle_bytes` more fit the disk, or no other shuffle is on it.
   void wait_for_scratch_space(double shuffle_bytes) {
     const auto sum_bytes = [](const std::deque<ScanGroup>& groups) {
       return std::ranges::fold_left(groups | std::views::transform(&ScanGroup::shuffle_bytes), 0.0, std::plus());
     };
     while (!(open_groups_.empty() && finished_groups_.empty()) &&
-           sum_bytes(finished_groups_) + sum_bytes(open_groups_) + shuffle_bytes > disk_.get_window_bytes()) {
+           sum_bytes(finished_groups_) + sum_bytes(open_groups_) + shuffle_bytes > disk_.get_current_window_bytes()) {
       if (finished_groups_.empty()) finish_oldest_group();
       context_.wait_for_release(finished_groups_.front().scan);
       finished_groups_.pop_front();
@@ -353,6 +354,7 @@ class SortPlanRun {
       // This window takes the memory of that one.
       if (scans[0].function == kWindowScanFunction) context_.wait_for_release(finished_groups_.back().scan);
     }
+    disk_.start_window(group.part_bytes);
     wait_for_scratch_space(group.shuffle_bytes);
     for (StageSpec& scan : scans) inputs.push_back(group.scan = context_.define_scan(std::move(scan)));
     for (ShuffleWindow& window : group.windows) {

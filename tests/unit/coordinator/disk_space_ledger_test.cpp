@@ -87,12 +87,39 @@ TEST(DiskSpaceLedgerTest, CopiesToASharedFileSystemKeepTheHeadroomDespiteLateRep
   }
 }
 
+TEST(DiskSpaceLedgerTest, EachOutputIsSubtractedOnceFromABatchsFreeSpace) {
+  DiskSpaceLedger ledger;
+  BatchSpaceAccount first(ledger, {.worker_count = 1, .free_disk_bytes = 1000}, /*submit_unix_ms=*/1);
+  first.set_output_bytes(0, 300);
+  BatchSpaceAccount second(ledger, {.worker_count = 1, .free_disk_bytes = 700}, /*submit_unix_ms=*/2);
+  second.set_output_bytes(0, 200);
+  EXPECT_EQ(first.try_book_demand(0, {.output_bytes = 400}, 3), "");
+  for (BatchSpaceAccount* account : {&first, &second})
+    EXPECT_NE(account->try_book_demand(1, {.scratch_bytes = 101, .output_bytes = 300}, 4), "");
+  EXPECT_EQ(second.try_book_demand(1, {.scratch_bytes = 100, .output_bytes = 300}, 5), "");
+  EXPECT_NE(first.try_book_demand(1, {.output_bytes = 101}, 6), "");
+  second.set_output_bytes(1, 0);
+  EXPECT_EQ(first.try_book_demand(1, {.output_bytes = 400}, 7), "");
+}
+
+TEST(DiskSpaceLedgerTest, OnlyItsOwnBatchTakesTheMarginOfALargePlan) {
+  DiskSpaceLedger ledger;
+  const BatchSpaceAccount batch(ledger, {}, 0);
+  const BatchSpaceAccount other_batch(ledger, {}, 0);
+  ScratchReservation sort(batch, 0, 0.65);
+  ASSERT_TRUE(sort.try_acquire_share());
+  EXPECT_FALSE(ScratchReservation(other_batch, 0, 0.1).try_acquire_share());
+  std::list<ScratchReservation> statistics;
+  for (const bool is_granted : {true, true, false})
+    EXPECT_EQ(statistics.emplace_back(batch, 0, 0.1).try_acquire_share(), is_granted);
+}
+
 TEST(DiskSpaceLedgerTest, GrantedShufflesFitTheFreeSpaceAndEveryPlanStarts) {
   struct ModelPlan {
     ModelPlan(DiskSpaceLedger& ledger, int64_t priority, double scratch_share)
-        : share(scratch_share), reservation(ledger, owner, priority, scratch_share) {}
+        : share(scratch_share), owner(ledger, {}, 0), reservation(owner, priority, scratch_share) {}
     double share;
-    ScratchOwner owner;
+    BatchSpaceAccount owner;
     ScratchReservation reservation;
     bool is_running = false;
   };
