@@ -16,6 +16,13 @@ std::shared_ptr<const ModelExchange::Sources> ModelExchange::resolve_sources(
   return sources;
 }
 
+// A stage's extent size assumes one output per worker. Each further output ends with a run that is half full.
+double ModelExchange::compute_overhead_seconds(size_t source_count) const {
+  if (source_count <= scenario_.worker_count) return 0;
+  const double further_share = 1 - scenario_.worker_count / static_cast<double>(source_count);
+  return further_share / 2 / scenario_.machine.disk_operations_per_second;
+}
+
 ModelReader::ModelReader(ModelExchange& exchange, const TaskAssignment& task, double input_bytes,
                          double disk_seconds_per_byte)
     : exchange_(exchange),
@@ -24,6 +31,7 @@ ModelReader::ModelReader(ModelExchange& exchange, const TaskAssignment& task, do
       expected_coverage_(task.inputs->at(0).coverage),
       bytes_per_record_(input_bytes / static_cast<double>(expected_coverage_.record_count)),
       disk_seconds_per_byte_(disk_seconds_per_byte),
+      disk_seconds_per_source_(exchange.compute_overhead_seconds(task.inputs->at(0).sources.size())),
       placeholders_(task.inputs->at(0).list_placeholders()) {
   const std::shared_ptr<const ModelExchange::Sources> sources = exchange.resolve_sources(task.inputs);
   if (sources->empty()) return;
@@ -45,7 +53,7 @@ std::optional<double> ModelReader::try_read_source(const ModelOutput& source, Se
   } else if (!crosses_racks || own_machine.uplink_receivable_bytes > 0) {
     const double size = bytes_per_record_ * static_cast<double>(source.coverage.record_count);
     machine.link_bytes -= size;
-    if (!source.is_resident) machine.disk_seconds -= size * disk_seconds_per_byte_;
+    if (!source.is_resident) machine.disk_seconds -= size * disk_seconds_per_byte_ + disk_seconds_per_source_;
     machine.served_bytes += size;
     if (crosses_racks) {
       machine.uplink->sendable_bytes -= size;

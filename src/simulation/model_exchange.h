@@ -37,12 +37,17 @@ class ModelExchange {
  public:
   using Sources = std::vector<const ModelOutput*>;
 
+  explicit ModelExchange(const Scenario& scenario) : scenario_(scenario) {}
+
+  // Returns the disk time that a read of one of `source_count` sources takes beyond that of its bytes.
+  double compute_overhead_seconds(size_t source_count) const;
   // The reference stays valid.
   ModelOutput& get_output(AttemptId id) { return outputs_[id]; }
   // Tasks with the same `inputs` share the result.
   std::shared_ptr<const Sources> resolve_sources(const std::shared_ptr<const std::vector<StageInput>>& inputs);
 
  private:
+  const Scenario& scenario_;
   std::unordered_map<AttemptId, ModelOutput> outputs_;
   std::shared_ptr<const std::vector<StageInput>> resolved_inputs_;
   std::shared_ptr<const Sources> resolved_sources_;
@@ -71,6 +76,7 @@ class ModelReader {
   const Coverage expected_coverage_;
   const double bytes_per_record_;
   const double disk_seconds_per_byte_;
+  const double disk_seconds_per_source_;
   ModelExchange::Sources unread_sources_;  // Read from the back.
   std::vector<AttemptId> placeholders_;
   Coverage coverage_;

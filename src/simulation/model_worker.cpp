@@ -153,15 +153,17 @@ void ModelWorker::evict_outputs() {
 }
 
 void ModelWorker::admit_tasks() {
-  while (const auto id = queue_->admit_task(now_, sum_resident_bytes())) running_tasks_.push_back(&tasks_.at(*id));
-  evict_outputs();
-  if (running_tasks_.size() == tasks_.size() && !queue_->has_recovery()) return;
+  const bool has_contention = running_tasks_.size() < tasks_.size() || queue_->has_recovery();
   std::vector<TaskId> blocked_readers;
   for (const ModelTask* task : running_tasks_) {
     if (task->is_reading() && queue_->is_blocked(task->get_progress().input)) {
       blocked_readers.push_back(task->get_assignment().get_id());
     }
   }
+  while (const auto id = queue_->admit_task(now_, sum_resident_bytes(), blocked_readers))
+    running_tasks_.push_back(&tasks_.at(*id));
+  evict_outputs();
+  if (!has_contention) return;
   const Preemption preemption = queue_->select_preemption(blocked_readers, now_);
   for (const TaskId id : preemption.stopped_scans) tasks_.at(id).get_scan_units().close_queue();
   if (preemption.cancelled_reader) apply_action({*preemption.cancelled_reader});

@@ -229,8 +229,8 @@ class Simulation {
 
   const Scenario& scenario_;
   ModelStorage storage_;
-  ModelExchange exchange_;
   ModelDisks disks_{scenario_};
+  ModelExchange exchange_{scenario_};
   std::vector<RackUplink> uplinks_;
   std::deque<ModelWorker> workers_;
   std::vector<Connection> connections_;  // By worker.

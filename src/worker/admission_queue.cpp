@@ -1,5 +1,7 @@
 #include "worker/admission_queue.h"
 
+#include <ranges>
+
 namespace tercet {
 namespace {
 
@@ -120,11 +122,43 @@ bool AdmissionQueue::can_avoid_eviction(const Entry& entry, int64_t resident_byt
   return has_parts && (reserved_part_bytes_ == 0 || part_batch_id_ == entry.batch_id);
 }
 
-std::optional<TaskId> AdmissionQueue::admit_task(Clock::time_point now, int64_t resident_bytes) {
-  // The tasks that wait for a recovery leave their threads idle.
-  const auto fits = [](const Entry& entry, const Pool& pool) {
+bool AdmissionQueue::try_borrow_resources(const Entry& scan, std::span<const TaskId> blocked_readers) {
+  auto readers = entries_ | std::views::filter([&](const Entry& entry) {
+                   return entry.pool == &main_pool_ && std::ranges::contains(blocked_readers, entry.id);
+                 });
+  Pool pool = main_pool_;
+  for (const Entry& reader : readers) {
+    pool.free_bytes += reader.part_bytes;
+    pool.free_thread_count += reader.thread_count;
+  }
+  if (scan.memory_bytes > pool.free_bytes || (!scan.is_recovery && scan.thread_count > pool.free_thread_count))
+    return false;
+  for (Entry& reader : readers) {
+    const int64_t size = std::clamp<int64_t>(scan.memory_bytes - main_pool_.free_bytes, 0, reader.part_bytes);
+    reader.part_bytes -= size;
+    reader.lent_part_bytes += size;
+    main_pool_.free_bytes += size;
+  }
+  return true;
+}
+
+void AdmissionQueue::return_borrowed_memory() {
+  for (Entry& reader : entries_) {
+    const int64_t size = std::clamp<int64_t>(main_pool_.free_bytes, 0, reader.lent_part_bytes);
+    reader.part_bytes += size;
+    reader.lent_part_bytes -= size;
+    main_pool_.free_bytes -= size;
+  }
+}
+
+std::optional<TaskId> AdmissionQueue::admit_task(Clock::time_point now, int64_t resident_bytes,
+                                                 std::span<const TaskId> blocked_readers) {
+  // The tasks that wait for a recovery leave their threads idle. One interactive task may exceed the main pool's
+  // threads.
+  const auto fits = [this](const Entry& entry, const Pool& pool) {
     return entry.memory_bytes + entry.part_bytes <= pool.free_bytes &&
-           (entry.is_recovery || entry.thread_count <= pool.free_thread_count);
+           (entry.is_recovery || entry.thread_count <= pool.free_thread_count ||
+            (entry.is_interactive && &pool == &main_pool_ && pool.free_thread_count >= 0));
   };
   for (Entry& entry : entries_) {
     if (entry.pool == nullptr && entry.is_interactive && entry.placeholders.empty() && fits(entry, interactive_pool_)) {
@@ -134,8 +168,12 @@ std::optional<TaskId> AdmissionQueue::admit_task(Clock::time_point now, int64_t 
   // No task overtakes the next one, or a large task would never find its memory free.
   Entry* next = find_next_entry();
   const bool is_pool_empty = main_pool_.task_count == 0 && reserved_part_bytes_ == 0;
-  if (next == nullptr || !(fits(*next, main_pool_) || is_pool_empty)) return std::nullopt;
-  if (can_avoid_eviction(*next, resident_bytes, now)) return std::nullopt;
+  if (next == nullptr) return std::nullopt;
+  if (fits(*next, main_pool_) || is_pool_empty) {
+    if (can_avoid_eviction(*next, resident_bytes, now)) return std::nullopt;
+  } else if (!next->is_scan || !try_borrow_resources(*next, blocked_readers)) {
+    return std::nullopt;
+  }
   return admit_entry(*next, main_pool_, now);
 }
 
@@ -160,6 +198,7 @@ void AdmissionQueue::remove_task(TaskId id, Clock::time_point now) {
     batches_.at(batch_id).run_time += now - entry->time;
   }
   entries_.erase(entry);
+  return_borrowed_memory();
   if (!std::ranges::contains(entries_, batch_id, &Entry::batch_id)) batches_.erase(batch_id);
 }
 
@@ -219,6 +258,7 @@ bool AdmissionQueue::try_reserve_part_bytes(TaskId id, int64_t size) {
   if (excess_size > std::max<int64_t>(0, main_pool_.free_bytes)) return false;
   main_pool_.free_bytes -= excess_size;
   entry.part_bytes -= size - excess_size;
+  entry.lent_part_bytes -= std::min(entry.lent_part_bytes, excess_size);
   entry.open_part_bytes += size;
   if (reserved_part_bytes_ == 0) part_batch_id_ = entry.batch_id;
   reserved_part_bytes_ += size;

@@ -23,7 +23,9 @@ class AdmissionQueue {
   void add_task(const TaskAssignment& assignment, Clock::time_point now);
   // Returns a task that may start now, and charges its threads, its memory and the expected size of its parts.
   // Finished outputs occupy `resident_bytes` of the idle memory, and go to the disk if a task takes it.
-  std::optional<TaskId> admit_task(Clock::time_point now, int64_t resident_bytes = 0);
+  // `blocked_readers` are the running tasks that wait for a lost source. A scan may borrow what they leave unused.
+  std::optional<TaskId> admit_task(Clock::time_point now, int64_t resident_bytes = 0,
+                                   std::span<const TaskId> blocked_readers = {});
   // Removes a queued or admitted task.
   void remove_task(TaskId id, Clock::time_point now);
   // Ignores an `id` that no task has as a placeholder.
@@ -31,7 +33,7 @@ class AdmissionQueue {
   bool has_recovery() const { return std::ranges::any_of(entries_, &Entry::is_recovery); }
   // Returns whether a reader with this `input` needs a recovery to end first.
   bool is_blocked(const InputProgress& input) const;
-  // Call it after admit_task has returned nullopt. `blocked_readers` are the running tasks that wait for a lost source.
+  // Call it after admit_task has returned nullopt.
   Preemption select_preemption(std::span<const TaskId> blocked_readers, Clock::time_point now);
 
   // Charges a part's memory, first to the size that its task expected. The charge outlives the task.
@@ -57,6 +59,7 @@ class AdmissionQueue {
     int64_t memory_bytes = 0;
     int64_t part_bytes = 0;       // Expected and not yet reserved.
     int64_t open_part_bytes = 0;  // Reserved so far: an upper bound of what its unfinished parts hold.
+    int64_t lent_part_bytes = 0;  // Expected too, but not charged until a scan ends.
     int64_t thread_count = 0;
     Clock::time_point time;  // Of queueing, then of admission.
     Pool* pool = nullptr;    // Set while admitted.
@@ -79,6 +82,9 @@ class AdmissionQueue {
   Entry* find_next_entry();
   // Returns whether `entry` would evict resident outputs now, but not once its batch's current parts are exported.
   bool can_avoid_eviction(const Entry& entry, int64_t resident_bytes, Clock::time_point now) const;
+  // Returns whether `scan` fits with the threads and part memory of `blocked_readers`, and then frees that memory.
+  bool try_borrow_resources(const Entry& scan, std::span<const TaskId> blocked_readers);
+  void return_borrowed_memory();
   TaskId admit_entry(Entry& entry, Pool& pool, Clock::time_point now);
 
   int64_t task_bytes_;

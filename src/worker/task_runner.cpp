@@ -204,8 +204,8 @@ void TaskRunner::schedule_save(const AttemptStatus& status) {
   maintenance_condition_.notify_one();
 }
 
-void TaskRunner::start_admitted_tasks() {
-  while (const auto id = queue_.admit_task(Clock::now(), outputs_.get_resident_bytes())) {
+void TaskRunner::start_admitted_tasks(std::span<const TaskId> blocked_readers) {
+  while (const auto id = queue_.admit_task(Clock::now(), outputs_.get_resident_bytes(), blocked_readers)) {
     TaskEntry& entry = tasks_.at(*id);
     entry.is_admitted = true;
     try {
@@ -218,11 +218,15 @@ void TaskRunner::start_admitted_tasks() {
   }
 }
 
-bool TaskRunner::preempt_tasks() {
+std::vector<TaskId> TaskRunner::list_blocked_readers() {
   std::vector<TaskId> blocked_readers;
   for (auto& [id, entry] : tasks_) {
     if (queue_.is_blocked(entry.task->get_progress().input)) blocked_readers.push_back(id);
   }
+  return blocked_readers;
+}
+
+bool TaskRunner::preempt_tasks(std::span<const TaskId> blocked_readers) {
   const Preemption preemption = queue_.select_preemption(blocked_readers, Clock::now());
   for (const TaskId id : preemption.stopped_scans) tasks_.at(id).task->get_scan_units().close_queue();
   if (const auto id = preemption.cancelled_reader) tasks_.at(*id).task->find_attempt(*id)->cancel_attempt();
@@ -233,8 +237,9 @@ bool TaskRunner::preempt_tasks() {
 void TaskRunner::admit_tasks() {
   std::unique_lock lock(mutex_);
   while (true) {
-    start_admitted_tasks();
-    must_spill_parts_ = preempt_tasks();
+    const std::vector<TaskId> blocked_readers = list_blocked_readers();
+    start_admitted_tasks(blocked_readers);
+    must_spill_parts_ = preempt_tasks(blocked_readers);
     if (queue_.has_recovery()) {
       admission_condition_.wait_for(lock, kRecoveryCheckInterval);
     } else if (std::ranges::all_of(tasks_ | std::views::values, &TaskEntry::is_admitted)) {

@@ -50,9 +50,10 @@ class TaskRunner {
   void schedule_save(const AttemptStatus& status);
   // Appends the traffic of running attempts, which the leader charges if this worker dies.
   void append_interim_reports(std::vector<AttemptStatus>& reports);
-  void start_admitted_tasks();
+  void start_admitted_tasks(std::span<const TaskId> blocked_readers = {});
+  std::vector<TaskId> list_blocked_readers();
   // Returns whether the waiting parts must move to the disk.
-  bool preempt_tasks();
+  bool preempt_tasks(std::span<const TaskId> blocked_readers);
   void end_task(TaskId id, std::vector<AttemptStatus> statuses);
   // Returns the oldest ended attempts that fit one request.
   std::vector<AttemptStatus> take_ended_batch();

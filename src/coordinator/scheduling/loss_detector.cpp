@@ -10,6 +10,10 @@ namespace {
 constexpr double kMaxGraceSeconds = 10;
 // Every reader waits for a source, and its repetition can still be cancelled, so that starts sooner.
 constexpr double kSourceGraceShare = 0.2;
+// While suspects usually return within this share of an output's run time, a repetition would gain little and load the
+// peers' disks. The grace period is then their usual absence times the margin.
+constexpr double kMaxAwaitedAbsenceShare = 0.5;
+constexpr double kAbsenceMargin = 1.25;
 // More suspects than one in this many workers point to the leader or its network instead.
 constexpr size_t kWorkersPerSuspect = 10;
 constexpr double kCorrelatedGraceSeconds = 1.5;
@@ -30,7 +34,13 @@ double compute_grace_seconds(const TaskGraph& graph, AttemptId id) {
       outputs.contains(id) ? outputs.at(id).run_seconds : graph.get_tasks().get_attempt_task(id).progress.run_seconds;
   const double repetition_seconds =
       std::min(stage.is_scan() ? run_seconds / kRescanSpeedup : run_seconds, kMaxGraceSeconds);
-  return (stage.has_completed() ? kSourceGraceShare : 1) * repetition_seconds;
+  const double grace_seconds = (stage.has_completed() ? kSourceGraceShare : 1) * repetition_seconds;
+  const WorkerTable& workers = graph.get_workers();
+  if (!outputs.contains(id) || !workers.get_worker(outputs.at(id).worker).suspect_time) return grace_seconds;
+  const double return_seconds =
+      kAbsenceMargin * workers.get_absences().estimate_absence_seconds(graph.get_time().now).value_or(0);
+  const bool awaits_return = return_seconds <= std::min(kMaxAwaitedAbsenceShare * run_seconds, kMaxGraceSeconds);
+  return awaits_return ? std::max(grace_seconds, return_seconds) : grace_seconds;
 }
 
 void LossDetector::check_suspect_workers() {

@@ -27,6 +27,20 @@ constexpr double kBackupDelayShare = 0.1;
 // After this many such delays, a task gets its backups even if no other task of the scan has finished.
 constexpr double kStalledDelayFactor = 5;
 
+// Returns the run time of the readers that a recovery of `memory_bytes` would cancel on `worker`. It counts only rounds
+// without pending tasks, whose end such a repetition would delay.
+double estimate_cancelled_seconds(const TaskGraph& graph, WorkerId worker, uint64_t memory_bytes) {
+  double seconds = 0;
+  for (const ScheduledTask* task : graph.get_tasks().get_worker_tasks(worker)) {
+    const Stage& stage = task->get_first_stage();
+    if (stage.is_scan() || !task->has_started()) continue;
+    memory_bytes += stage.get_definition().memory_bytes;
+    if (memory_bytes > graph.get_workers().get_task_memory_bytes() && !stage.has_pending_units())
+      seconds += task->progress.run_seconds;
+  }
+  return seconds;
+}
+
 // The workers that can take units of one shared scan, with their predicted loads.
 class ScanTargets {
  public:
@@ -35,6 +49,9 @@ class ScanTargets {
               uint32_t sample_unit)
       : graph_(graph), stages_(stages), sample_unit_(sample_unit) {
     const double overhead_seconds = kTaskOverheadSeconds + kTaskOverheadShare * estimate.estimate_share_seconds();
+    const bool is_recovery = std::ranges::any_of(stages, &Stage::is_recovery);
+    uint64_t memory_bytes = 0;
+    for (const Stage* stage : stages) memory_bytes += stage->get_definition().memory_bytes;
     for (const auto& [id, worker] : graph.get_workers().get_workers()) {
       if (worker.suspect_time) continue;
       indexes_[id] = targets_.size();
@@ -43,6 +60,7 @@ class ScanTargets {
       target.is_avoided = worker.get_health() == WorkerHealth::kAvoided || target.damaged_output_count > 0;
       targets_.push_back(target);
       loads_.push_back({overhead_seconds, estimate.get_worker_rate(id)});
+      if (is_recovery) loads_.back().seconds += estimate_cancelled_seconds(graph, id, memory_bytes);
     }
     for (const ScheduledTask* task : estimate.get_tasks()) {
       if (!indexes_.contains(task->worker)) continue;
@@ -95,8 +113,8 @@ class ScanTargets {
   }
 
   // Returns the units that have no available replica.
-  std::vector<uint32_t> assign_units(TaskGraph& graph, std::span<const uint32_t> units,
-                                     std::optional<WorkerId> straggler) {
+  std::vector<uint32_t> assign_units(TaskGraph& graph, std::vector<uint32_t> units, std::optional<WorkerId> straggler) {
+    stages_[0]->get_scan_input()->sort_task_units(units);
     std::vector<uint32_t> placed_units;
     std::vector<uint32_t> unplaced_units;
     std::vector<ScanItem> items = list_items(units, straggler);
@@ -114,8 +132,7 @@ class ScanTargets {
     if (target_units.empty()) return unplaced_units;
     TaskData data;
     for (const Stage* stage : stages_) data.omitted_partitions[stage] = list_unneeded_partitions(graph, *stage);
-    for (auto& [index, task_units] : target_units) {
-      stages_[0]->get_scan_input()->sort_task_units(task_units);
+    for (const auto& [index, task_units] : target_units) {
       const Target& target = targets_[index];
       if (target.task != nullptr && !straggler) {
         graph.add_scan_units(*target.task, task_units);

@@ -132,6 +132,7 @@ bool ScanSharing::should_hold(const SharedScan& scan, std::span<const Stage* con
 }
 
 std::vector<SharedScan> ScanSharing::select_scans(std::span<const Stage* const> active_stages) {
+  deferral_.defer_scans(active_stages);
   std::vector<SharedScan> scans;
   for (const Stage* stage : active_stages) {
     if (!stage->is_scan() || !stage->get_retry_policy().can_start_attempt(graph_.get_time().now)) continue;
@@ -154,6 +155,10 @@ std::vector<SharedScan> ScanSharing::select_scans(std::span<const Stage* const> 
   std::set<SharingKey> decided_keys;
   ScanLimiter limiter(graph_, active_stages);
   for (SharedScan& scan : scans) {
+    if (std::ranges::any_of(scan.stages, [&](const Stage* stage) { return deferral_.is_deferred(*stage); }) &&
+        std::ranges::none_of(scan.stages, &Stage::is_recovery)) {
+      continue;
+    }
     const Stage& first = *scan.stages[0];
     if (!first.has_started()) {
       const bool is_recovery = std::ranges::any_of(scan.stages, &Stage::is_recovery);

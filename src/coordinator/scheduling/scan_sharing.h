@@ -2,7 +2,7 @@
 // outputs and coverage, so sharing changes no result and needs no durable state.
 #pragma once
 
-#include "coordinator/scheduling/task_graph.h"
+#include "coordinator/scheduling/scan_deferral.h"
 
 namespace tercet {
 
@@ -14,10 +14,10 @@ struct SharedScan {
 
 class ScanSharing {
  public:
-  explicit ScanSharing(const TaskGraph& graph) : graph_(graph) {}
+  explicit ScanSharing(TaskGraph& graph) : graph_(graph), deferral_(graph) {}
 
   // Returns the scans to place now. A scan that has not started is held back while another plan of its batch is about
-  // to reach a scan that could join it.
+  // to reach a scan that could join it. Any scan is held back while ScanDeferral defers one of its stages.
   std::vector<SharedScan> select_scans(std::span<const Stage* const> active_stages);
 
  private:
@@ -38,6 +38,7 @@ class ScanSharing {
                    std::map<SharingKey, Hold>& holds) const;
 
   const TaskGraph& graph_;
+  ScanDeferral deferral_;
   std::map<SharingKey, Hold> holds_;
 };
 

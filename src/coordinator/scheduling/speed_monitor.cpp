@@ -20,11 +20,15 @@ constexpr double kRecoveredSpeed = 0.5;
 // factor with each time that it is still slow.
 constexpr Duration kInitialAvoidance = 2min;
 constexpr int kAvoidanceGrowthFactor = 4;
+// A producer that is still slow blocks every other worker again, so it is avoided for at least this time per worker.
+constexpr Duration kProducerAvoidancePerWorker = 2s;
 // Other tasks and processes can take most of a healthy machine's CPU for a few seconds.
 constexpr double kMinTransientSpeed = 0.15;
 constexpr Duration kTransientAvoidance = 10s;
 constexpr double kMinScanEvidenceSeconds = 3;
 constexpr size_t kMinMeasurementCount = 3;
+// Scans that share their workers with tasks that write parts are compared with each other, if there are this many.
+constexpr size_t kMinSharingScanCount = 16;
 // A slow scan that spends more than this share of its time waiting for reads has a slow disk.
 constexpr double kDiskBoundShare = 0.5;
 
@@ -45,6 +49,21 @@ constexpr size_t kWorkersPerSlowLink = 50;
 
 bool is_repeated_scan(const ScheduledTask* task) {
   return task->get_first_stage().is_scan() && task->get_first_stage().has_completed();
+}
+
+bool is_writing_parts(const TaskGraph& graph, WorkerId worker) {
+  return std::ranges::any_of(graph.get_tasks().get_worker_tasks(worker),
+                             [](const ScheduledTask* task) { return task->get_first_stage().has_parts(); });
+}
+
+double compute_sharing_scan_rate(const TaskGraph& graph, const ScanEstimate& estimate) {
+  std::vector<double> rates;
+  for (const ScheduledTask* task : estimate.get_tasks()) {
+    if (ScanEstimate::is_measured(*task) && task->records_per_second > 0 && is_writing_parts(graph, task->worker))
+      rates.push_back(task->records_per_second);
+  }
+  if (rates.size() < kMinSharingScanCount) return estimate.get_median_rate();
+  return std::min(estimate.get_median_rate(), compute_upper_median(std::move(rates)));
 }
 
 std::string_view get_resource_name(SlowResource resource) {
@@ -126,12 +145,14 @@ void SpeedMonitor::check_scan_rates(const Stage& stage) {
   if (stage.has_completed()) return;
   const ScanEstimate estimate(graph_, stage);
   if (estimate.get_measurement_count() < kMinMeasurementCount) return;
+  const double sharing_rate = compute_sharing_scan_rate(graph_, estimate);
   for (const ScheduledTask* task : estimate.get_tasks()) {
     if (!ScanEstimate::is_measured(*task)) continue;
     if (workers_.get_worker(task->worker).suspect_time) continue;
     // A worker that repeats another's work is slower for that reason.
     if (std::ranges::any_of(graph_.get_tasks().get_worker_tasks(task->worker), is_repeated_scan)) continue;
-    const double speed = task->records_per_second / estimate.get_median_rate();
+    const double speed =
+        task->records_per_second / (is_writing_parts(graph_, task->worker) ? sharing_rate : estimate.get_median_rate());
     const bool is_disk_bound = task->disk_wait_share > kDiskBoundShare;
     if (speed >= kSlowScanSpeed) {
       slow_scan_seconds_.erase(task->worker);
@@ -237,6 +258,8 @@ bool SpeedMonitor::mark_slow(WorkerId id, Slowdown slowdown) {
   const bool may_be_transient = slowdown.resource == SlowResource::kCpu && slowdown.relative_speed > kMinTransientSpeed;
   avoidance.duration =
       std::max(may_be_transient ? kTransientAvoidance : kInitialAvoidance, kAvoidanceGrowthFactor * avoidance.duration);
+  if (slowdown.resource == SlowResource::kLink)
+    avoidance.duration = std::max(avoidance.duration, kProducerAvoidancePerWorker * std::ssize(workers_.get_workers()));
   avoidance.has_moved_outputs = false;
   avoidance.is_throttled = false;
   avoidance.end_time = graph_.get_time().now + avoidance.duration;

@@ -71,6 +71,7 @@ class Stage {
   size_t count_damaged_outputs(WorkerId worker) const {
     return damaged_output_counts_.contains(worker) ? damaged_output_counts_.at(worker) : 0;
   }
+  bool has_repeated_tasks() const { return repeated_task_count_ > 0; }
   size_t get_backup_count() const { return backup_count_; }
   size_t get_reassignment_count() const { return backup_count_ + recall_count_; }
   StageStatus get_status() const;

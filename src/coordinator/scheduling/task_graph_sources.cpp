@@ -45,8 +45,8 @@ void TaskGraph::set_preemption_policy(TaskAssignment& task, const Stage& stage, 
     if (!is_cluster_large || !stage.can_afford_preemption())
       task.recovery_memory_bytes = std::max(task.recovery_memory_bytes, input->get_definition().memory_bytes);
   }
-  if (!task.is_recovery) return;
-  task.cancels_readers_early = is_cluster_large;
+  if (!task.is_recovery && !task.is_scan()) return;
+  task.cancels_readers_early = task.is_recovery && is_cluster_large;
   for (const Stage* other : list_active_stages()) {
     const auto gaps = other->get_units().get_gaps() | std::views::keys;
     task.lost_sources.append_range(gaps | std::views::take(kMaxListedLostSourceCount - task.lost_sources.size()));

@@ -33,8 +33,10 @@ void WorkerTable::set_responsive(WorkerId id, bool is_responsive, TimePoint now)
   if (is_responsive) {
     worker.suspect_time.reset();
     worker.return_time = now;
+    absences_.end_absence(id, now);
   } else if (!worker.suspect_time) {
     worker.suspect_time = now;
+    absences_.start_absence(id, now);
     // The worker's own failure explains why others could not reach it.
     worker.quarantine_end_time.reset();
   }

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "coordinator/scheduling/definitions.h"
+#include "coordinator/scheduling/absence_history.h"
 
 namespace tercet {
 
@@ -64,6 +64,7 @@ class WorkerTable {
   const ScheduledWorker& get_worker(WorkerId id) const { return workers_.at(id); }
   // These workers are isolated too.
   const std::map<WorkerId, SlowLink>& get_slow_links() const { return slow_links_; }
+  const AbsenceHistory& get_absences() const { return absences_; }
   size_t count_suspects() const;
   // Returns whether all responsive workers compete for the same CPUs with the same limits.
   bool has_single_cpu_pool() const;
@@ -75,6 +76,7 @@ class WorkerTable {
  private:
   std::map<WorkerId, ScheduledWorker> workers_;
   std::map<WorkerId, SlowLink> slow_links_;
+  AbsenceHistory absences_;
   uint64_t task_memory_bytes_ = UINT64_MAX;
 };
 
