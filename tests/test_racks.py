@@ -1,11 +1,14 @@
 """A whole rack, with its coordinator and etcd member, can be destroyed at any time."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from faults.injection import stop_process
 from support.cluster import read_process_state, wait_until
-from support.data import generate_flows
+from support.data import generate_flows, generate_links, load_nightly_jobs
+from support.storage import assert_dataset_equals, finish_ingest, generate_rows, start_ingest
 
-from bench.oracle import FLOW_SCHEMA
+from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
 
 JOBS = [
     {"name": "sorted", "kind": "sort", "dataset": "flows", "key": ["src_addr", "start_time"]},
@@ -97,6 +100,43 @@ def test_the_rack_of_the_leader_is_destroyed_during_a_batch(start_cluster, is_st
     if not is_streaming:
         cluster.run_command("export", report["jobs"][0]["job_id"], "--output", output_directory / "sorted")
     cluster.oracle.check_batch(JOBS, report, output_directory)
+
+
+def test_the_loss_of_the_leaders_rack_aborts_no_nightly_job_and_fails_no_ingest(start_cluster):
+    cluster = start_cluster(9, coordinator_count=3, options=["--racks", 3])
+    ingest_flows(cluster, 100_000)
+    cluster.ingest_table("links", generate_links(), EDGE_SCHEMA)
+    cluster.wait_until_healthy()
+    tables, ingests = [], []
+
+    def ingest_until(condition, description):
+        """Return with three ingests that have just been seen running."""
+
+        def replace_ended_ingests():
+            for process in [process for process in ingests if process.poll() is not None]:
+                finish_ingest(cluster, process)
+                ingests.remove(process)
+            while len(ingests) < 3:
+                tables.append(generate_rows(500, seed=len(tables)))
+                ingests.append(start_ingest(cluster, "t", tables[-1]))
+            return condition()
+
+        wait_until(replace_ended_ingests, description, timeout_seconds=600)
+
+    rack = cluster.known_processes[cluster.wait_for_leader()]["rack"]
+    worker_ids = [name for name in list_rack(cluster, rack) if name.startswith("worker")]
+    paths = [cluster.set_failpoint("task.round.before_report", "once sleep 600000", name) for name in worker_ids]
+    jobs, output_directory = load_nightly_jobs(), cluster.create_path()
+    batch = cluster.start_batch(jobs, output_directory)
+    ingest_until(lambda: not all(path.exists() for path in paths), "a task in the rack has read its input")
+    destroy_rack(cluster, rack)
+    with ThreadPoolExecutor() as executor:
+        report = executor.submit(cluster.finish_batch, batch)
+        ingest_until(report.done, "the batch ends")
+    for process in ingests:
+        finish_ingest(cluster, process)
+    cluster.oracle.check_batch(jobs, report.result(), output_directory)
+    assert_dataset_equals(cluster, "t", tables)
 
 
 def test_existing_data_moves_when_racks_are_declared(start_cluster):

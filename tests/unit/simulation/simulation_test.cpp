@@ -148,6 +148,30 @@ TEST(SimulationTest, LostMachineCostsLittleMoreThanItsShare) {
   }
 }
 
+TEST(SimulationTest, DeferredScanUsesTheTimeInWhichReadersWait) {
+  constexpr double kScale = 80;
+  StepModel step = build_sort_step();
+  step.rounds[0].memory_bytes = 100 * kMiB;
+  step.rounds[0].task_count = 20'000;
+  for (StageModel* stage : {&step.scan, step.rounds.data()}) {
+    for (double* work : {&stage->cpu_seconds, &stage->input_bytes, &stage->output_bytes}) *work *= kScale;
+  }
+  Scenario scenario = build_scenario({{FaultKind::kCrash, 0, 10, 30}});
+  scenario.worker_count = 48;
+  scenario.datasets[0].group_count = 960;
+  scenario.plans = {{.steps = {step, step}}};
+  scenario.step_seconds = 0.5;
+  const SimulationResult reference = run_successfully(scenario);
+  // These fall into the first shuffle.
+  for (WorkerId worker = 1; worker <= 4; ++worker)
+    scenario.faults.push_back({FaultKind::kCrash, worker, 300.0 + 70 * worker, 60});
+  const SimulationResult result = run_successfully(scenario);
+  EXPECT_GT(result.scan_task_count, reference.scan_task_count + 3 * scenario.worker_count);
+  EXPECT_LT(result.seconds - reference.seconds, 0.6 * result.recovery_wait_seconds);
+  scenario.faults.push_back({FaultKind::kLeaderCrash, 0, 420, 2});
+  run_successfully(scenario);
+}
+
 TEST(SimulationTest, PublishedPartsOfALostMachineAreRepaired) {
   const double seconds = get_fault_free_result().seconds;
   EXPECT_EQ(get_fault_free_result().repair_seconds, 0);

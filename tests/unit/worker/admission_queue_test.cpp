@@ -51,6 +51,23 @@ TEST_F(AdmissionQueueTest, TaskWithAPlaceholderFollowsOthersAndLeavesMemoryForAR
   EXPECT_THAT(admit_tasks(), ElementsAre(2));
 }
 
+TEST_F(AdmissionQueueTest, ScanBorrowsThePartMemoryOfABlockedReaderUntilItEnds) {
+  add_task(1, "a", 50, {.parts = {{.expected_bytes = 40, .is_in_memory = true}}});
+  EXPECT_THAT(admit_tasks(), ElementsAre(1));
+  add_task(2, "a", 30, {.scan_units = {{}}});
+  add_task(3, "a", 30, {.scan_units = {{}}});
+  EXPECT_THAT(admit_tasks(), IsEmpty());
+  const std::array<TaskId, 1> blocked_readers{1};
+  EXPECT_EQ(queue_.admit_task(now_, 0, blocked_readers), 2);
+  EXPECT_EQ(queue_.admit_task(now_, 0, blocked_readers), std::nullopt);
+  EXPECT_FALSE(queue_.try_reserve_part_bytes(1, 21));
+  finish_task(2, 1ms);
+  EXPECT_THAT(admit_tasks(), IsEmpty());
+  EXPECT_TRUE(queue_.try_reserve_part_bytes(1, 40));
+  finish_task(1, 1ms);
+  EXPECT_EQ(queue_.get_idle_bytes(), 60);
+}
+
 TEST_F(AdmissionQueueTest, RecoveryScanRunsWithoutTheOtherScansOfItsBatch) {
   add_task(1, "a", 10, {.scan_units = {{}}});
   add_task(2, "a", 10, {.is_recovery = true, .scan_units = {{}}, .lost_sources = {9}});
