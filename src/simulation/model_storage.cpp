@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "catalog/catalog_change.h"
+#include "coordinator/storage/copyset_planner.h"
 
 namespace tercet::simulation {
 namespace {
@@ -50,6 +50,7 @@ ModelStorage::ModelStorage(const Scenario& scenario) : scenario_(scenario) {
       }
     }
   }
+  add_further_copies();
 
   GroupId last_id = 0;
   std::uniform_real_distribution<double> size_factors(1 - kGroupSizeVariation, 1 + kGroupSizeVariation);
@@ -64,6 +65,21 @@ ModelStorage::ModelStorage(const Scenario& scenario) : scenario_(scenario) {
       snapshot->groups.push_back(group);
     }
     snapshots_.push_back(std::move(snapshot));
+  }
+}
+
+// Follows ReplicaMap::choose_workers.
+void ModelStorage::add_further_copies() {
+  std::vector<WorkerId> fallback_order(scenario_.worker_count);
+  std::ranges::iota(fallback_order, 0);
+  std::ranges::sort(fallback_order, {}, mix_bits);
+  const uint32_t replica_count = choose_default_replica_count(scenario_.worker_count, scenario_.rack_count);
+  const auto get_rack = [&](WorkerId worker) { return worker % scenario_.rack_count; };
+  for (size_t index = 0; index < copysets_.size(); ++index) {
+    for (size_t offset = 0; copysets_[index].size() < replica_count; ++offset) {
+      const WorkerId worker = fallback_order[(index + offset) % fallback_order.size()];
+      if (!std::ranges::contains(copysets_[index], get_rack(worker), get_rack)) copysets_[index].push_back(worker);
+    }
   }
 }
 

@@ -13,7 +13,7 @@ Coverage compute_range_coverage(const GroupRange& range);
 // Returns the time from the loss of a machine until substitutes hold its copies.
 double estimate_replica_repair_seconds(const Scenario& scenario);
 
-// The scenario's datasets, spread over copysets of three racks. Each worker is in about six copysets.
+// The scenario's datasets, with the default number of copies, in twice as many copysets as workers.
 class ModelStorage final : public ReplicaDirectory {
  public:
   explicit ModelStorage(const Scenario& scenario);
@@ -27,6 +27,8 @@ class ModelStorage final : public ReplicaDirectory {
   SegmentPlacement place_output_segment(const std::string& job_id, WorkerId writer) override;
 
  private:
+  void add_further_copies();
+
   const Scenario& scenario_;
   std::vector<std::vector<WorkerId>> copysets_;
   std::vector<std::shared_ptr<const DatasetSnapshot>> snapshots_;

@@ -290,6 +290,12 @@ void assign_substitutes(CopysetTable& table, std::span<const CopysetMember> memb
 
 }  // namespace
 
+uint32_t choose_default_replica_count(size_t machine_count, size_t rack_count) {
+  // With fewer machines, faults are too rare to justify the disk space.
+  constexpr size_t kMinMachineCount = 500;
+  return kDefaultReplicaCount + (machine_count >= kMinMachineCount && rack_count > kDefaultReplicaCount ? 1 : 0);
+}
+
 uint64_t hash_membership(std::span<const CopysetMember> members) {
   uint64_t hash = 0;
   for (const CopysetMember& member : members) {

@@ -60,15 +60,18 @@ void ReplicaMap::set_members(std::vector<WorkerInfo> members) {
   }
   if (!assign_domains() && !is_membership_changed) return;
   std::set<uint32_t> machines;
+  std::set<std::string_view> racks;
   fallback_order_.clear();
   up_worker_counts_.clear();
   for (const auto& [id, worker] : workers_) {
     if (!worker.is_member || worker.info.is_draining) continue;
     machines.insert(worker.machine);
+    if (!worker.info.description.rack.empty()) racks.insert(worker.info.description.rack);
     fallback_order_.push_back(id);
     if (worker.is_up) ++up_worker_counts_[worker.domain];
   }
   machine_count_ = machines.size();
+  rack_count_ = racks.size();
   std::ranges::sort(fallback_order_, {}, mix_bits);
   update_all_groups();
 }

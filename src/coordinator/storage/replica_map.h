@@ -111,6 +111,7 @@ class ReplicaMap {
   // These count the members, up or down, that are not draining.
   size_t get_worker_count() const { return fallback_order_.size(); }
   size_t get_machine_count() const { return machine_count_; }
+  uint32_t get_default_replica_count() const { return choose_default_replica_count(machine_count_, rack_count_); }
   // Counts the failure domains with a worker that is up and not draining.
   size_t get_up_domain_count() const { return up_worker_counts_.size(); }
   void record_task_outcome(StorageWorker& worker, bool has_failed);
@@ -206,6 +207,7 @@ class ReplicaMap {
   std::map<WorkerId, StorageWorker> workers_;
   boost::unordered_flat_map<WorkerId, StorageWorker*> workers_by_id_;
   std::vector<WorkerId> fallback_order_;
+  size_t rack_count_ = 0;
   size_t machine_count_ = 0;
   std::map<uint32_t, size_t> up_worker_counts_;  // By domain.
   std::map<uint32_t, DomainFailures> domain_failures_;

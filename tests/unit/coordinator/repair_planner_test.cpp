@@ -30,12 +30,12 @@ class ModelCluster {
     }
   }
 
-  void add_groups(size_t groups_per_copyset, uint64_t size) {
+  void add_groups(size_t groups_per_copyset, uint64_t size, uint32_t replica_count = kDefaultReplicaCount) {
     const auto& copysets = replicas.get_copyset_table().copysets;
     for (GroupId id = 0; id < groups_per_copyset * copysets.size(); ++id) {
       const auto count = static_cast<uint32_t>(copysets.size());
       const auto index = static_cast<uint32_t>(id % count);
-      replicas.set_reference({.id = id, .member_count = 2, .size = size}, {index, count, kDefaultReplicaCount});
+      replicas.set_reference({.id = id, .member_count = 2, .size = size}, {index, count, replica_count});
       for (const CopysetSlot& slot : copysets[index]) replicas.add_holder(id, slot.worker);
     }
   }
@@ -126,6 +126,25 @@ TEST(RepairPlannerTest, RebootCopiesNothing) {
   cluster.advance_time(20min);
   EXPECT_EQ(cluster.count_under_replicated(), 0);
   EXPECT_THAT(cluster.sent_bytes, testing::IsEmpty());
+}
+
+TEST(RepairPlannerTest, FourthCopyOfALargeClusterAddsPeersButNoSetOfHolders) {
+  EXPECT_EQ(ModelCluster(499, 10).replicas.get_default_replica_count(), 3);
+  EXPECT_EQ(ModelCluster(500, 0).replicas.get_default_replica_count(), 3);
+  EXPECT_EQ(ModelCluster(501, 3).replicas.get_default_replica_count(), 3);
+  ModelCluster cluster(500, 25);
+  cluster.add_groups(2, kGiB, cluster.replicas.get_default_replica_count());
+  cluster.advance_time(2min);
+  const std::set<std::set<WorkerId>> holder_sets = cluster.list_up_holder_sets();
+  EXPECT_THAT(holder_sets, testing::AllOf(testing::SizeIs(1000), testing::Each(testing::SizeIs(4))));
+  std::set<std::pair<WorkerId, WorkerId>> peers;
+  for (const std::set<WorkerId>& holders : holder_sets) {
+    for (const auto [worker, peer] : std::views::cartesian_product(holders, holders)) {
+      if (worker != peer) peers.emplace(worker, peer);
+    }
+  }
+  EXPECT_GT(peers.size(), 23 * 500);
+  EXPECT_LE(cluster.get_max_stored_bytes(), 12 * (2 * kGiB));  // The mean worker is in 8 sets.
 }
 
 TEST(RepairPlannerTest, LastCopyDoesNotWaitForTheGracePeriod) {
