@@ -149,22 +149,23 @@ TEST(SimulationTest, LostMachineCostsLittleMoreThanItsShare) {
 }
 
 TEST(SimulationTest, DeferredScanUsesTheTimeInWhichReadersWait) {
-  constexpr double kScale = 80;
+  constexpr double kSlowdown = 80;
   StepModel step = build_sort_step();
   step.rounds[0].memory_bytes = 100 * kMiB;
-  step.rounds[0].task_count = 20'000;
-  for (StageModel* stage : {&step.scan, step.rounds.data()}) {
-    for (double* work : {&stage->cpu_seconds, &stage->input_bytes, &stage->output_bytes}) *work *= kScale;
-  }
+  step.rounds[0].task_count = 4000;
+  step.scan.cpu_seconds *= kSlowdown;
+  step.rounds[0].cpu_seconds *= kSlowdown;
   Scenario scenario = build_scenario({{FaultKind::kCrash, 0, 10, 30}});
   scenario.worker_count = 48;
+  scenario.machine.disk_bytes_per_second /= kSlowdown;
+  scenario.machine.link_bytes_per_second /= kSlowdown;
   scenario.datasets[0].group_count = 960;
   scenario.plans = {{.steps = {step, step}}};
-  scenario.step_seconds = 0.5;
+  scenario.step_seconds = 1;
   const SimulationResult reference = run_successfully(scenario);
-  // These fall into the first shuffle.
+  // Each of these blocks the first shuffle, and so starts the second scan on every worker.
   for (WorkerId worker = 1; worker <= 4; ++worker)
-    scenario.faults.push_back({FaultKind::kCrash, worker, 300.0 + 70 * worker, 60});
+    scenario.faults.push_back({FaultKind::kCrash, worker, 190.0 + 55 * worker, 50});
   const SimulationResult result = run_successfully(scenario);
   EXPECT_GT(result.scan_task_count, reference.scan_task_count + 3 * scenario.worker_count);
   EXPECT_LT(result.seconds - reference.seconds, 0.6 * result.recovery_wait_seconds);
