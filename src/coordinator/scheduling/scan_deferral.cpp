@@ -10,7 +10,7 @@ namespace {
 // The recovery of a shorter scan ends before another scan could start and stop.
 constexpr double kMinScanSeconds = 120;
 // In a smaller cluster, a recovery keeps a large share of the workers busy.
-constexpr size_t kMinWorkerCount = 32;
+constexpr size_t kMinWorkerCount = 128;
 // Each stop leaves a further output on every worker, which costs each reader a request.
 constexpr size_t kMaxOutputsPerWorker = 8;
 // Beside a scan, the tasks that write parts have less memory and disk time, and advance at about this relative speed.

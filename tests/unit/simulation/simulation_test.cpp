@@ -149,27 +149,27 @@ TEST(SimulationTest, LostMachineCostsLittleMoreThanItsShare) {
 }
 
 TEST(SimulationTest, DeferredScanUsesTheTimeInWhichReadersWait) {
-  constexpr double kSlowdown = 80;
+  constexpr double kSlowdown = 210;
   StepModel step = build_sort_step();
   step.rounds[0].memory_bytes = 100 * kMiB;
   step.rounds[0].task_count = 4000;
   step.scan.cpu_seconds *= kSlowdown;
   step.rounds[0].cpu_seconds *= kSlowdown;
   Scenario scenario = build_scenario({{FaultKind::kCrash, 0, 10, 30}});
-  scenario.worker_count = 48;
+  scenario.worker_count = 128;
   scenario.machine.disk_bytes_per_second /= kSlowdown;
   scenario.machine.link_bytes_per_second /= kSlowdown;
-  scenario.datasets[0].group_count = 960;
+  scenario.datasets[0].group_count = 2560;
   scenario.plans = {{.steps = {step, step}}};
-  scenario.step_seconds = 1;
+  scenario.step_seconds = 2;
   const SimulationResult reference = run_successfully(scenario);
   // Each of these blocks the first shuffle, and so starts the second scan on every worker.
-  for (WorkerId worker = 1; worker <= 4; ++worker)
-    scenario.faults.push_back({FaultKind::kCrash, worker, 190.0 + 55 * worker, 50});
+  for (WorkerId worker = 1; worker <= 2; ++worker)
+    scenario.faults.push_back({FaultKind::kCrash, worker, 170.0 + 100 * worker, 60});
   const SimulationResult result = run_successfully(scenario);
-  EXPECT_GT(result.scan_task_count, reference.scan_task_count + 3 * scenario.worker_count);
+  EXPECT_GT(result.scan_task_count, reference.scan_task_count + 3 * scenario.worker_count / 2);
   EXPECT_LT(result.seconds - reference.seconds, 0.6 * result.recovery_wait_seconds);
-  scenario.faults.push_back({FaultKind::kLeaderCrash, 0, 420, 2});
+  scenario.faults.push_back({FaultKind::kLeaderCrash, 0, 340, 2});
   run_successfully(scenario);
 }
 
