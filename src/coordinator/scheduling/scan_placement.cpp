@@ -113,8 +113,8 @@ class ScanTargets {
   }
 
   // Returns the units that have no available replica.
-  std::vector<uint32_t> assign_units(TaskGraph& graph, std::vector<uint32_t> units, std::optional<WorkerId> straggler) {
-    stages_[0]->get_scan_input()->sort_task_units(units);
+  std::vector<uint32_t> assign_units(TaskGraph& graph, std::span<const uint32_t> units,
+                                     std::optional<WorkerId> straggler) {
     std::vector<uint32_t> placed_units;
     std::vector<uint32_t> unplaced_units;
     std::vector<ScanItem> items = list_items(units, straggler);
@@ -132,7 +132,8 @@ class ScanTargets {
     if (target_units.empty()) return unplaced_units;
     TaskData data;
     for (const Stage* stage : stages_) data.omitted_partitions[stage] = list_unneeded_partitions(graph, *stage);
-    for (const auto& [index, task_units] : target_units) {
+    for (auto& [index, task_units] : target_units) {
+      stages_[0]->get_scan_input()->sort_task_units(task_units);
       const Target& target = targets_[index];
       if (target.task != nullptr && !straggler) {
         graph.add_scan_units(*target.task, task_units);

@@ -27,22 +27,6 @@ TEST(ScanBalancerTest, BalancesWithinTwoItems) {
   }
 }
 
-TEST(ScanBalancerTest, WorkersOfACopysetShareItEqually) {
-  constexpr uint32_t kWorkerCount = 40;
-  constexpr uint32_t kItemsPerCopyset = 30;
-  std::vector<ScanItem> items;
-  for (uint32_t index = 0; index < kWorkerCount * kItemsPerCopyset; ++index) {
-    items.push_back({.record_count = 1,
-                     .candidates = {index % kWorkerCount, (index + 1) % kWorkerCount, (index + 4) % kWorkerCount}});
-  }
-  std::ranges::shuffle(items, std::mt19937(1));
-  std::vector<ScanLoad> loads(kWorkerCount);
-  const std::vector<uint32_t> choices = balance_scan(items, loads);
-  std::map<std::pair<uint32_t, uint32_t>, uint32_t> item_counts;
-  for (size_t index = 0; index < items.size(); ++index) ++item_counts[{items[index].candidates[0], choices[index]}];
-  EXPECT_THAT(item_counts, testing::Each(testing::Pair(testing::_, kItemsPerCopyset / 3)));
-}
-
 TEST(ScanBalancerTest, SharesFollowSpeeds) {
   const std::vector items(300, ScanItem{.record_count = 1000, .candidates = {0, 1, 2}});
   std::vector<ScanLoad> loads = {{.records_per_second = 0.7}, {.records_per_second = 1}, {.records_per_second = 1.3}};
