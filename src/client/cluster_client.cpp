@@ -19,7 +19,8 @@ constexpr Duration kTimeoutPerMiB = 500ms;
 constexpr Duration kSkipDuration = 2s;
 // How long a call waits for a leader before it asks whether the only etcd member needs `cluster recover`.
 constexpr Duration kDiagnosisDelay = 5s;
-constexpr size_t kIdleConnectionBytes = 64 * kMiB;
+// A distributed export polls each exporter and renews its lease. This keeps both TLS connections to over 4,000 of them.
+constexpr size_t kIdleConnectionBytes = 256 * kMiB;
 
 bool is_url(std::string_view location) { return location.starts_with("http://") || location.starts_with("https://"); }
 

@@ -130,9 +130,7 @@ std::vector<ReadyPart> PartTable::list_ready_parts(Scheduler& scheduler, const M
   for (const PartStage& stage : stages_) {
     const StageStatus status = scheduler.get_stage_status(stage.plan_id, stage.stage);
     if (status.is_settled || status.reported_count == 0) continue;
-    const auto parts = scheduler.list_parts(stage.plan_id, stage.stage, stage.output_index);
-    for (const auto [task_index, part] : std::views::enumerate(parts)) {
-      if (part.state != PartDelivery::kReady) continue;
+    for (const auto& [task_index, part] : scheduler.list_ready_parts(stage.plan_id, stage.stage, stage.output_index)) {
       ReadyPart ready_part =
           describe_part(stage.first_part_index + task_index, part.segment.info, {&part.worker, 1}, membership);
       ready_part.attempt_id = part.attempt_id;

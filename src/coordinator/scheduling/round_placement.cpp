@@ -103,10 +103,10 @@ class RoundTargets {
     RoundTarget target{.worker = &worker, .max_attempt_count = static_cast<size_t>(max_attempt_count)};
     // Backups and moved tasks need room beyond an exact division.
     if (stage_.get_reassignment_count() > 0 || !stage_.has_pending_units()) ++target.max_attempt_count;
-    for (const ScheduledTask* task : graph_.get_tasks().get_worker_tasks(worker.description.id)) {
-      const Stage& other = task->get_first_stage();
-      target.busy_thread_count += other.get_definition().thread_count;
-      if (shares_task_limit(other)) target.similar_thread_count += other.get_definition().thread_count;
+    for (const auto& [other, task_count] : graph_.get_tasks().get_worker_loads(worker.description.id)) {
+      const size_t thread_count = task_count * other->get_definition().thread_count;
+      target.busy_thread_count += thread_count;
+      if (shares_task_limit(*other)) target.similar_thread_count += thread_count;
     }
     return target;
   }

@@ -125,6 +125,12 @@ std::vector<ScheduledPart> Scheduler::list_parts(const std::string& plan_id, Sta
   return core_->get_graph().get_stage(plan_id, id).get_parts().get_parts(output_index);
 }
 
+std::vector<std::pair<uint32_t, ScheduledPart>> Scheduler::list_ready_parts(const std::string& plan_id, StageId id,
+                                                                            uint32_t output_index) {
+  const std::scoped_lock lock(mutex_);
+  return core_->get_graph().get_stage(plan_id, id).get_parts().list_ready_parts(output_index);
+}
+
 bool Scheduler::has_low_budget_tasks() {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(core_->get_graph().list_active_stages(), &Stage::is_retry_budget_low);

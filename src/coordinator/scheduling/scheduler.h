@@ -39,6 +39,9 @@ class Scheduler {
   // These two return one entry per task. The reports can be taken once.
   std::vector<Bytes> take_reports(const std::string& plan_id, StageId id);
   std::vector<ScheduledPart> list_parts(const std::string& plan_id, StageId id, uint32_t output_index);
+  // See StageParts.
+  std::vector<std::pair<uint32_t, ScheduledPart>> list_ready_parts(const std::string& plan_id, StageId id,
+                                                                   uint32_t output_index);
   // Returns whether a stage whose retry budget is low has running or pending tasks.
   bool has_low_budget_tasks();
   // See JobGateway.

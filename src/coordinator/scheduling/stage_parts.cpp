@@ -16,6 +16,8 @@ void StageParts::set_state(StagePartIndex index, PartDelivery state) {
   if (part.state == PartDelivery::kReady) waiting_bytes_[part.worker] -= waiting_size;
   if (part.state == PartDelivery::kDelivered) ++undelivered_count_;
   part.state = state;
+  output.ready_indexes.erase(index.task_index);
+  if (state == PartDelivery::kReady) output.ready_indexes.insert(index.task_index);
   if (state == PartDelivery::kReady) waiting_bytes_[part.worker] += waiting_size;
   if (state == PartDelivery::kDelivered) --undelivered_count_;
 }
@@ -39,6 +41,14 @@ void StageParts::remove_parts(uint32_t task_index) {
     if (part.state == PartDelivery::kReady) set_state({output_index, task_index}, PartDelivery::kPending);
     part.attempt_id = 0;
   }
+}
+
+std::vector<std::pair<uint32_t, ScheduledPart>> StageParts::list_ready_parts(uint32_t output_index) const {
+  const Output& output = outputs_.at(output_index);
+  std::vector<std::pair<uint32_t, ScheduledPart>> parts;
+  parts.reserve(output.ready_indexes.size());
+  for (const uint32_t index : output.ready_indexes) parts.emplace_back(index, output.parts[index]);
+  return parts;
 }
 
 bool StageParts::is_task_delivered(uint32_t task_index) const {

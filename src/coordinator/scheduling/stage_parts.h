@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "coordinator/scheduling/definitions.h"
 
 namespace tercet {
@@ -19,6 +21,8 @@ class StageParts {
   const ScheduledPart& get_part(StagePartIndex index) const {
     return get_parts(index.output_index).at(index.task_index);
   }
+  // Returns each ready part with its task index, in ascending order.
+  std::vector<std::pair<uint32_t, ScheduledPart>> list_ready_parts(uint32_t output_index) const;
   bool is_task_delivered(uint32_t task_index) const;
   bool are_all_delivered() const { return undelivered_count_ == 0; }
   // Returns the size of the worker's ready parts that the exporter could fetch now.
@@ -28,6 +32,7 @@ class StageParts {
   struct Output {
     bool is_export_deferred = false;
     std::vector<ScheduledPart> parts;
+    std::set<uint32_t> ready_indexes;
   };
 
   std::vector<Output> outputs_;

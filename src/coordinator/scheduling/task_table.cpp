@@ -1,5 +1,7 @@
 #include "coordinator/scheduling/task_table.h"
 
+#include <ranges>
+
 namespace tercet {
 namespace {
 
@@ -15,16 +17,34 @@ ScheduledTask& TaskTable::add_attempt(TaskId task_id, WorkerId worker, AttemptId
       task_id, ScheduledTask{.id = task_id, .worker = worker, .assign_time = now, .advance_time = now});
   ScheduledTask& task = entry->second;
   if (is_new) worker_tasks_[worker].push_back(&task);
+  change_load(task, -1);
   task.attempts[id] = &stage;
+  change_load(task, 1);
+  stage_tasks_[&stage].attempts.emplace_back(id, &task);
   attempt_tasks_[id] = &task;
   return task;
+}
+
+void TaskTable::change_load(const ScheduledTask& task, int change) {
+  if (task.attempts.empty()) return;
+  std::vector<StageLoad>& loads = worker_loads_[task.worker];
+  auto load = std::ranges::find(loads, &task.get_first_stage(), &StageLoad::stage);
+  if (load == loads.end()) load = loads.insert(load, {&task.get_first_stage()});
+  load->task_count += change;
+  if (load->task_count == 0) loads.erase(load);
 }
 
 void TaskTable::remove_attempt(AttemptId id) {
   const auto entry = attempt_tasks_.extract(id);
   if (!entry) return;
   ScheduledTask* task = entry.mapped();
+  const Stage* stage = task->attempts.at(id);
+  StageTasks& stage_tasks = stage_tasks_.at(stage);
+  stage_tasks.removed_ids.push_back(id);
+  if (stage_tasks.removed_ids.size() == stage_tasks.attempts.size()) stage_tasks_.erase(stage);
+  change_load(*task, -1);
   task->attempts.erase(id);
+  change_load(*task, 1);
   if (!task->attempts.empty()) return;
   std::erase(worker_tasks_.at(task->worker), task);
   tasks_.erase(tasks_.find(task->id));
@@ -61,10 +81,32 @@ std::span<const ScheduledTask* const> TaskTable::get_worker_tasks(WorkerId worke
   return entry->second;
 }
 
+std::span<const StageLoad> TaskTable::get_worker_loads(WorkerId worker) const {
+  const auto entry = worker_loads_.find(worker);
+  if (entry == worker_loads_.end()) return {};
+  return entry->second;
+}
+
 std::vector<const ScheduledTask*> TaskTable::list_stage_tasks(const Stage& stage) const {
-  std::vector<const ScheduledTask*> tasks;
-  for (const auto& [id, attempt] : stage.get_units().get_running_attempts()) tasks.push_back(&get_attempt_task(id));
-  return tasks;
+  const auto entry = stage_tasks_.find(&stage);
+  if (entry == stage_tasks_.end()) return {};
+  auto& [attempts, removed_ids, sorted_count] = entry->second;
+  // An adoption can add a removed ID again. The order is stable, so the removal applies to the earlier entry.
+  const auto get_id = [](const auto& attempt) { return attempt.first; };
+  const auto sorted_end = attempts.begin() + static_cast<ptrdiff_t>(sorted_count);
+  std::ranges::stable_sort(sorted_end, attempts.end(), {}, get_id);
+  std::ranges::inplace_merge(attempts, sorted_end, {}, get_id);
+  std::ranges::sort(removed_ids, std::greater());
+  sorted_count = 0;
+  for (const auto& attempt : attempts) {
+    if (!removed_ids.empty() && removed_ids.back() == attempt.first) {
+      removed_ids.pop_back();
+    } else {
+      attempts[sorted_count++] = attempt;
+    }
+  }
+  attempts.resize(sorted_count);
+  return {std::from_range, attempts | std::views::values};
 }
 
 }  // namespace tercet

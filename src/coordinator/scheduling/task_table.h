@@ -40,7 +40,13 @@ struct ScheduledTask {
   }
 };
 
-// The assigned tasks, indexed by ID, attempt and worker.
+// The number of a worker's tasks with one first stage.
+struct StageLoad {
+  const Stage* stage = nullptr;
+  size_t task_count = 0;
+};
+
+// The assigned tasks, indexed by ID, attempt, worker and stage.
 class TaskTable {
  public:
   // Creates the task with its first attempt.
@@ -53,14 +59,27 @@ class TaskTable {
   ScheduledTask* find_task(TaskId id);
   const ScheduledTask& get_attempt_task(AttemptId id) const { return *attempt_tasks_.at(id); }
   std::span<const ScheduledTask* const> get_worker_tasks(WorkerId worker) const;
-  // Returns the tasks that have a running attempt of `stage`.
+  std::span<const StageLoad> get_worker_loads(WorkerId worker) const;
+  // Returns the tasks that have a running attempt of `stage`, in the order of those attempts' IDs.
   std::vector<const ScheduledTask*> list_stage_tasks(const Stage& stage) const;
 
  private:
+  // A round can have 100,000 tasks, and is listed several times per pass. So a listing applies the removals in bulk.
+  struct StageTasks {
+    std::vector<std::pair<AttemptId, const ScheduledTask*>> attempts;
+    std::vector<AttemptId> removed_ids;
+    size_t sorted_count = 0;
+  };
+
+  // `change` is 1 or -1. Ignores a task without attempts.
+  void change_load(const ScheduledTask& task, int change);
+
   // Never iterated, so their order does not affect any decision.
   std::unordered_map<TaskId, ScheduledTask> tasks_;
   std::unordered_map<AttemptId, ScheduledTask*> attempt_tasks_;
   std::unordered_map<WorkerId, std::vector<const ScheduledTask*>> worker_tasks_;
+  std::unordered_map<WorkerId, std::vector<StageLoad>> worker_loads_;
+  mutable std::unordered_map<const Stage*, StageTasks> stage_tasks_;
 };
 
 }  // namespace tercet
