@@ -1,11 +1,11 @@
-# Accepted stored sorts fill the disks (VJ3, partly open)
+# Accepted stored sorts fill the disks (VJ3)
 
 Found by a jobs tester (a model). Two unfiltered stored sorts of 500,000 flows were accepted with 20 MB free on each of three
 workers, and the second aborted with `No space left on device`.
 
 - Cause: the planner reserves two copies of each output, 24.5 MiB here, which covers the outputs of 11.7 and 11.5 MB. But three
   copies are stored, 23.3 MB per worker. Judging by the sizes, the first sort's third copy takes the second sort's space.
-- A second cause, still open: the output's size is estimated from the input's. An input of 1.7 MB with long runs of equal values became
+- A second cause, [fixed later](size-probes.md): the output's size is estimated from the input's. An input of 1.7 MB with long runs of equal values became
   43 MB when sorted by a random key.
 - Considered, not implemented: reserving three copies, or the uncompressed size, would refuse sorts that fit.
 - Fix of the first cause: third copies of job output get a budget, the free space less the pending output and the largest shuffle of the

@@ -26,11 +26,25 @@ copies until it returns or is decommissioned. Moves now compete with jobs, at th
 - Emptying the quarantine only at the reserve: jobs would be planned without that space, and ingests would fail first.
 - A quarantine limit in bytes from the leader: the free space and the quarantine's size arrive in different messages, so each deletion would lower the limit again.
 
-**What stays outside.** Planners must be deterministic functions of a stored profile, because a new leader replays them. So the ledger
-gives a batch one figure, and `plan_batch` and a sort's `DiskBudget` divide it among jobs and key windows.
+**What stays outside.** Planners must be deterministic functions of a stored profile, because a new leader and `batch repair` replay them.
+So the ledger gives a batch one figure, and a sort's `DiskBudget` divides it among key windows. A plan books each
+[measured size](size-probes.md) in its `BatchSpaceAccount`. The ledger can then refuse the job, which the plan sees as a cancellation, but it never changes the plan.
 
-**Still open: a job of unknown size can fill the disks.** [Checks after the sample](accepted-stored-sorts-fill-disks.md) refuse jobs that fit.
-Extrapolating from the first stored parts was considered, and not built: parts are key ranges, so later ones can be far smaller, and a job
-that fits would be aborted. Key windows for grouped jobs and percentiles would bound their shuffles without an estimate.
+## The night with 4 TB free
+
+The exports take 3.27 TB of each machine's 4. The simulation now starts plans through the ledger, and fails if a worker's files exceed its
+disk. All times are simulated estimates without faults; with 8 TB free, the night took 2.30 h.
+
+| Change | Hours | Scans | Fullest disk, TB |
+| --- | --- | --- | --- |
+| Before; every window had to fit beside the whole night's exports | 3.69 | 16.8 | Not measured |
+| Windows use the space of unwritten exports, 65% instead of 45%, are sized by their own rows, and keep the small sorts in their scans | 2.95 | 7.7 | 3.79 |
+| The batch's statistics start beside its sort, within the sort's margin | 2.75 | 6.9 | 3.77 |
+
+The four changes of the second row were not measured separately. The first row is too low: the old simulation ignored the ledger, which made
+the statistics wait for the end of the sorts. The planner also took an export for 0.75 of its sampled shuffle; the real run has 0.84.
+
+**Wrong guess.** The new check showed `batch repair` overflowing the disks, and I began to make its scans omit the intact parts. They
+already did; the model's file sizes were wrong.
 
 **Tests.** `tests/test_space_priorities.py`, `disk_space_ledger_test.cpp` and `repair_planner_test.cpp`.
