@@ -303,7 +303,8 @@ bool IngestService::are_groups_durable(const CommitUploadRequest& request) {
 CommitIngest IngestService::describe_ingest(const CommitUploadRequest& request, IngestProvenance provenance) const {
   const OpenUploadRequest& ingest = request.ingest;
   const Dataset* dataset = find_dataset(ingest);
-  const uint32_t default_replica_count = dataset == nullptr ? kDefaultReplicaCount : dataset->replica_count;
+  const uint32_t default_replica_count =
+      dataset == nullptr ? services_.replicas.get_default_replica_count() : dataset->replica_count;
   CommitIngest change{.dataset = ingest.dataset,
                       .schema = ingest.schema,
                       .replica_count = ingest.replica_count == 0 ? default_replica_count : ingest.replica_count,
