@@ -282,11 +282,20 @@ bool FrameCursor::is_boundary_block(size_t block) const {
   return is_sliced() && is_needed_later(summarize_block(block));
 }
 
-void FrameCursor::retain_word(size_t block, uint64_t offset, ByteSpan bytes) {
-  // The rest of the device's page starts the same word of the next block.
-  const size_t alignment = block + 1 < parser_.block_count ? ScanFile::kPageBytes : 1;
+uint64_t FrameCursor::find_read_ahead_end(uint64_t end) const {
+  if (!is_sliced() || plan_.boundary_cache == nullptr || !plan_.boundary) return end;
+  uint64_t word_end = 0;
+  for (size_t word = 0; word_end < end; ++word) {
+    const WordEntry& entry = parser_.get_entry(word, parser_.block_count - 1);
+    word_end = parser_.offset + entry.offset + entry.size;
+  }
+  const size_t alignment = plan_.boundary_cache->get_read_alignment();
+  return std::min(word_end, divide_rounding_up(end, alignment) * alignment);
+}
+
+void FrameCursor::retain_word(uint64_t offset, ByteSpan bytes) {
   retained_.retain_range(plan_.boundary_cache->get_budget(), segment_->file, offset, bytes,
-                         divide_rounding_up(offset + bytes.size(), alignment) * alignment);
+                         find_read_ahead_end(offset + bytes.size()));
 }
 
 }  // namespace tercet

@@ -59,10 +59,12 @@ class FrameCursor {
   void read_at(uint64_t offset, MutableByteSpan output) const { retained_.read_at(segment_->file, offset, output); }
   // Returns the part of `range` that read_at may have to read from the file.
   FileRange trim_range(FileRange range) const { return retained_.trim_range(range); }
+  // Returns where to end a read of the current frame's words that must reach `end`; see BoundaryCache.
+  uint64_t find_read_ahead_end(uint64_t end) const;
   // Returns whether the scan of the next key range needs `block` too.
   bool is_boundary_block(size_t block) const;
   // Keeps an encoded word of such a block, which starts at `offset`, in the plan's BoundaryCache.
-  void retain_word(size_t block, uint64_t offset, ByteSpan bytes);
+  void retain_word(uint64_t offset, ByteSpan bytes);
 
  private:
   class Summary;

@@ -47,6 +47,7 @@ bool WindowReader::prepare_frame_read(bool can_read_direct) {
   std::vector<FileRange> ranges = list_ranges(0, frame.block_count, is_sliced ? 0 : kMaxDeviceGapBytes, 1);
   for (FileRange& range : ranges) range = cursor_->trim_range(range);
   std::erase_if(ranges, [](const FileRange& range) { return range.get_size() == 0; });
+  for (FileRange& range : ranges) range.end = cursor_->find_read_ahead_end(range.end);
   int64_t size = 0;
   int64_t uncached_size = 0;
   for (const FileRange& range : ranges) {
@@ -139,7 +140,7 @@ void WindowReader::read_blocks(size_t end, bool is_direct, SegmentWindow& window
       if (use != kNeededWord) continue;
       word_offset = find_buffer_offset(frame.offset + entry.offset);
       if (is_boundary_block)
-        cursor_->retain_word(block, frame.offset + entry.offset, {&window.buffer[word_offset], entry.size});
+        cursor_->retain_word(frame.offset + entry.offset, {&window.buffer[word_offset], entry.size});
     }
   }
   plan_.counters.scanned_record_count += uncounted_row_count;
