@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "task/window_scan.h"
+
 namespace tercet {
 namespace {
 
@@ -33,6 +35,7 @@ void AdmissionQueue::add_task(const TaskAssignment& assignment, Clock::time_poin
               .is_interactive = assignment.is_interactive,
               .is_recovery = assignment.is_recovery,
               .is_scan = assignment.is_scan(),
+              .is_window_scan = assignment.attempts[0].function == kWindowScanFunction,
               .has_parts = !assignment.parts.empty(),
               .thread_count = assignment.thread_count,
               .time = now,
@@ -50,6 +53,7 @@ void AdmissionQueue::add_task(const TaskAssignment& assignment, Clock::time_poin
   }
   // Parts that can never fit beside their task go to the disk.
   if (entry.memory_bytes + entry.part_bytes > task_bytes_) entry.part_bytes = 0;
+  if (entry.is_scan && !entry.is_interactive) is_last_scan_a_window_ = entry.is_window_scan;
   batches_.try_emplace(assignment.batch_id, now);
   entries_.push_back(std::move(entry));
 }
@@ -108,7 +112,14 @@ AdmissionQueue::Entry* AdmissionQueue::find_next_entry() {
   return displaced_entry == entries_.end() ? next : &*displaced_entry;
 }
 
+bool AdmissionQueue::has_running_window_scan() const {
+  return std::ranges::any_of(entries_,
+                             [](const Entry& entry) { return entry.is_window_scan && entry.pool != nullptr; });
+}
+
 bool AdmissionQueue::can_avoid_eviction(const Entry& entry, int64_t resident_bytes, Clock::time_point now) const {
+  if (is_last_scan_a_window_ && resident_bytes > 0 && !entry.is_window_scan && !has_running_window_scan())
+    resident_bytes += static_cast<int64_t>(kMaxBoundaryCacheShare * static_cast<double>(task_bytes_));
   const int64_t required_bytes = entry.memory_bytes + entry.part_bytes + resident_bytes;
   if (required_bytes <= main_pool_.free_bytes || required_bytes > task_bytes_) return false;
   // The exporter may be waiting for the part of `entry`.

@@ -40,6 +40,8 @@ class AdmissionQueue {
   bool try_reserve_part_bytes(TaskId id, int64_t size);
   void release_part_bytes(int64_t size);
   int64_t get_idle_bytes() const { return main_pool_.free_bytes; }
+  // Returns whether a running task's memory includes a BoundaryCache. Otherwise the caches occupy idle memory.
+  bool has_running_window_scan() const;
 
  private:
   struct Pool {
@@ -55,6 +57,7 @@ class AdmissionQueue {
     bool is_interactive = false;
     bool is_recovery = false;
     bool is_scan = false;
+    bool is_window_scan = false;
     bool has_parts = false;
     int64_t memory_bytes = 0;
     int64_t part_bytes = 0;       // Expected and not yet reserved.
@@ -91,6 +94,7 @@ class AdmissionQueue {
   int64_t reserved_part_bytes_ = 0;  // Of the main pool.
   std::string part_batch_id_;        // The batch that has held part memory the longest.
   Clock::time_point last_removal_time_;
+  bool is_last_scan_a_window_ = false;
   Pool main_pool_;
   Pool interactive_pool_;
   std::list<Entry> entries_;

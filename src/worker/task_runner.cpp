@@ -208,6 +208,8 @@ void TaskRunner::start_admitted_tasks(std::span<const TaskId> blocked_readers) {
   while (const auto id = queue_.admit_task(Clock::now(), outputs_.get_resident_bytes(), blocked_readers)) {
     TaskEntry& entry = tasks_.at(*id);
     entry.is_admitted = true;
+    if (!queue_.has_running_window_scan())
+      environment_.boundary_caches.limit_idle_caches(queue_.get_idle_bytes() - outputs_.get_resident_bytes());
     try {
       std::thread(&TaskRunner::run_task, this, std::ref(*entry.task)).detach();
     } catch (const std::system_error& error) {

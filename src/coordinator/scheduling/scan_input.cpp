@@ -7,6 +7,8 @@ namespace {
 
 // A scan has at most this many units besides one per group. On 1,000 workers, a unit is under 1% of a worker's share.
 constexpr uint64_t kTargetUnitCount = 1 << 17;
+// The leader places a scan of a key range every few seconds.
+constexpr uint64_t kTargetKeyRangeUnitCount = 1 << 15;
 
 bool overlaps_any(WordBounds bounds, std::span<const std::pair<int64_t, int64_t>> time_intervals) {
   return std::ranges::any_of(time_intervals, [&](const auto& interval) {
@@ -28,7 +30,8 @@ std::vector<uint32_t> list_group_slices(const DatasetSnapshot& snapshot, size_t 
 }  // namespace
 
 ScanInput::ScanInput(std::shared_ptr<const DatasetSnapshot> snapshot,
-                     std::span<const std::pair<int64_t, int64_t>> time_intervals, ScanSlicing slicing)
+                     std::span<const std::pair<int64_t, int64_t>> time_intervals, ScanSlicing slicing,
+                     bool reads_key_range)
     : snapshot_(std::move(snapshot)), slicing_(std::move(slicing)) {
   std::vector<std::pair<uint32_t, uint32_t>> group_slices;
   for (size_t index = 0; index < snapshot_->groups.size(); ++index) {
@@ -39,7 +42,8 @@ ScanInput::ScanInput(std::shared_ptr<const DatasetSnapshot> snapshot,
       coverage_.add_slice({group.member_count, group.record_count, group.digest}, slice_index);
     }
   }
-  const uint64_t max_member_count = divide_rounding_up(coverage_.unit_count, kTargetUnitCount);
+  const uint64_t max_member_count =
+      divide_rounding_up(coverage_.unit_count, reads_key_range ? kTargetKeyRangeUnitCount : kTargetUnitCount);
   for (const auto [index, slice_index] : group_slices) {
     const GroupInfo& group = snapshot_->groups[index];
     for (uint32_t first_member = 0; first_member < group.member_count; first_member += max_member_count) {

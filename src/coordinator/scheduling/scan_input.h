@@ -10,7 +10,8 @@ namespace tercet {
 class ScanInput {
  public:
   ScanInput(std::shared_ptr<const DatasetSnapshot> snapshot,
-            std::span<const std::pair<int64_t, int64_t>> time_intervals, ScanSlicing slicing = {});
+            std::span<const std::pair<int64_t, int64_t>> time_intervals, ScanSlicing slicing = {},
+            bool reads_key_range = false);
 
   size_t get_unit_count() const { return units_.size(); }
   const Coverage& get_coverage() const { return coverage_; }
@@ -23,7 +24,8 @@ class ScanInput {
   // Orders `units` by slice, and so that any tail of a slice has replicas on many different workers.
   void sort_task_units(std::span<uint32_t> units) const;
   bool has_same_units(const ScanInput& other) const {
-    return snapshot_ == other.snapshot_ && coverage_ == other.coverage_ && slicing_ == other.slicing_;
+    return snapshot_ == other.snapshot_ && coverage_ == other.coverage_ && slicing_ == other.slicing_ &&
+           units_.size() == other.units_.size();
   }
 
  private:

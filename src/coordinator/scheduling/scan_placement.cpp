@@ -7,6 +7,7 @@
 #include "coordinator/scheduling/scan_balancer.h"
 #include "coordinator/scheduling/scan_estimate.h"
 #include "coordinator/scheduling/slice_placement.h"
+#include "task/window_scan.h"
 
 namespace tercet {
 namespace {
@@ -26,6 +27,8 @@ constexpr double kMinBackupDelaySeconds = 2;
 constexpr double kBackupDelayShare = 0.1;
 // After this many such delays, a task gets its backups even if no other task of the scan has finished.
 constexpr double kStalledDelayFactor = 5;
+// The units of a key window move only if their task's remaining time is this multiple of a worker's time for the scan.
+constexpr double kMinWindowDelayFactor = 3;
 
 // Returns the run time of the readers that a recovery of `memory_bytes` would cancel on `worker`. It counts only rounds
 // without pending tasks, whose end such a repetition would delay.
@@ -208,6 +211,13 @@ bool needs_backup(const TaskGraph& graph, const ScanEstimate& estimate, const Sc
              std::max(max_seconds, estimate.estimate_remaining_seconds(task));
 }
 
+// The other replicas lack a key window's boundary blocks, and the next windows hide a short delay.
+bool should_keep_units(const TaskGraph& graph, const ScanEstimate& estimate, const ScheduledTask& task) {
+  return task.get_first_stage().get_definition().function == kWindowScanFunction &&
+         graph.get_workers().get_worker(task.worker).get_health() == WorkerHealth::kHealthy &&
+         estimate.estimate_remaining_seconds(task) < kMinWindowDelayFactor * estimate.estimate_share_seconds();
+}
+
 }  // namespace
 
 void place_scan(TaskGraph& graph, const SharedScan& scan) {
@@ -237,7 +247,8 @@ void rebalance_scan(TaskGraph& graph, const Stage& stage) {
       graph.mark_straggler(*task);
       ScanTargets(graph, estimate, list_task_stages(*task), task->get_units()[0])
           .assign_units(graph, task->get_units(), task->worker);
-    } else if (task->role == TaskRole::kPrimary && task->progress.claimed_unit_count < task->get_units().size()) {
+    } else if (task->role == TaskRole::kPrimary && task->progress.claimed_unit_count < task->get_units().size() &&
+               !should_keep_units(graph, estimate, *task)) {
       late_tasks.emplace_back(estimate.estimate_remaining_seconds(*task), task);
     }
   }

@@ -3,6 +3,8 @@
 
 #include <ranges>
 
+#include "task/window_scan.h"
+
 namespace tercet {
 namespace {
 
@@ -32,7 +34,8 @@ void TaskGraph::remove_plan(const std::string& plan_id) {
 // Stages with the same units get the same object, so a comparison of pointers tells whether they can share a scan.
 std::shared_ptr<const ScanInput> TaskGraph::share_scan_input(const PlanDefinition& plan,
                                                              const StageDefinition& stage) const {
-  auto input = std::make_shared<const ScanInput>(plan.snapshot, stage.time_intervals, stage.slicing);
+  auto input = std::make_shared<const ScanInput>(plan.snapshot, stage.time_intervals, stage.slicing,
+                                                 stage.function == kWindowScanFunction);
   for (const ScheduledPlan& other_plan : plans_ | std::views::values) {
     for (const Stage& other : other_plan.stages | std::views::values) {
       if (other.is_scan() && other.get_scan_input()->has_same_units(*input)) return other.get_scan_input();
