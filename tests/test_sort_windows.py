@@ -81,8 +81,18 @@ def test_time_partitions_have_the_rows_of_the_plain_sort(cluster, dataset, field
     assert pa.concat_tables(parts).equals(rows.take(np.argsort(bins, kind="stable")))
 
 
+def test_block_that_no_window_reads_fails_the_sort(start_cluster, flows):
+    cluster = start_cluster(2, "64MiB")
+    cluster.ingest_table("flows", flows, FLOW_SCHEMA)
+    for name in ("sort.force_windows", "bug.skip_window_block"):
+        cluster.set_failpoint(name, "enable")
+    process = cluster.start_batch([build_sort("plain", FLOW_KEY)], cluster.create_path())
+    assert "the key windows read" in str(cluster.finish_batch(process, expected_status=1)["jobs"][0])
+
+
+@pytest.mark.parametrize("has_large_windows", [False, True])
 @pytest.mark.parametrize("fault", ["kill", "pause", "leader"])
-def test_fault_within_a_window_changes_no_row(start_cluster, flows, fault):
+def test_fault_within_a_window_changes_no_row(start_cluster, flows, fault, has_large_windows):
     cluster = start_cluster(4, "64MiB", coordinator_count=3 if fault == "leader" else 1)
     ingest_mixed_segments(cluster, flows)
     jobs = [
@@ -92,6 +102,8 @@ def test_fault_within_a_window_changes_no_row(start_cluster, flows, fault):
     expected_directory, output_directory = cluster.create_path(), cluster.create_path()
     expected_report = cluster.run_checked_batch(jobs, output_directory=expected_directory)
     cluster.set_failpoint("sort.force_windows", "enable")
+    if has_large_windows:
+        cluster.set_failpoint("sort.force_large_windows", "enable")
     path = cluster.set_failpoint("sort.before_later_window", "once crash" if fault == "kill" else "once pause")
     process = cluster.start_batch(jobs, output_directory)
     cluster.wait_for_failpoint(path)

@@ -16,6 +16,8 @@ inline constexpr double kSortPerWord = 12e-9;
 inline constexpr double kSortMergePerWord = 5e-9;
 // The share of those costs that the routing scan pays.
 inline constexpr double kSortRoutingShare = 0.35;
+// For a key window to open a sorted run, find its blocks and decode a boundary block once more.
+inline constexpr double kWindowPerRun = 150e-6;
 
 // Per record: to decode one pass, and for one step of a job without and with a `where`.
 inline constexpr double kStatisticsPass = 6e-9;

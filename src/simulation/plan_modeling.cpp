@@ -22,16 +22,38 @@ SortSample merge_samples(const SortSamples& samples, std::span<const JobIndex> j
   return merged;
 }
 
-// A task writes its whole buffer each time that it is full. Every part is taken to have the mean size.
-double compute_spilled_share(const RoundSpec& round, double row_bytes) {
+// Returns the share of a part of `row_count` rows that its task writes to disk.
+double compute_spilled_share(const PartParameters& part, double row_count, double row_bytes) {
+  if (part.store_bytes == 0) {
+    // A sorter writes its whole buffer each time that it is full.
+    const size_t size = ExternalSorter::get_memory_bytes(part.spec.bounds, static_cast<uint64_t>(row_count));
+    const size_t spilled_size = (size - 1) / part.sorter_bytes * part.sorter_bytes;
+    return static_cast<double>(spilled_size) / static_cast<double>(size);
+  }
+  const double stored_share =
+      static_cast<double>(part.store_bytes) /
+      static_cast<double>(SliceStore::get_memory_bytes(static_cast<size_t>(row_bytes * row_count)));
+  if (stored_share >= 1) return 0;
+  // Refined slices pass through the store a second time.
+  return (part.refined_range_count > 0 ? 2 : 1) *
+         (1 - stored_share * (1 - SliceStore::get_spill_share(part.store_bytes)));
+}
+
+// Averages over the parts' sizes, which are normally distributed with the error of `samples_per_part`.
+double compute_mean_spilled_share(const RoundSpec& round, double row_bytes, double samples_per_part) {
+  constexpr int kStepsPerDeviation = 8;
   const auto part = decode_message<PartParameters>(round.stage.parameters);
-  const bool has_store = part.store_bytes > 0;
-  const auto part_bytes = static_cast<size_t>(row_bytes * static_cast<double>(part.expected_row_count));
-  const size_t required_bytes = has_store ? SliceStore::get_memory_bytes(part_bytes)
-                                          : ExternalSorter::get_memory_bytes(part.spec.bounds, part.expected_row_count);
-  const size_t buffer_bytes = has_store ? part.store_bytes : part.sorter_bytes;
-  const size_t spilled_bytes = (required_bytes - 1) / buffer_bytes * buffer_bytes;
-  return static_cast<double>(spilled_bytes) / static_cast<double>(required_bytes);
+  double total_weight = 0;
+  double spilled_weight = 0;
+  for (int step = -3 * kStepsPerDeviation; step <= 3 * kStepsPerDeviation; ++step) {
+    const double deviation = 1.0 * step / kStepsPerDeviation;
+    const double size_ratio = std::max(1 + deviation / std::sqrt(std::max(samples_per_part, 1.0)), 0.0);
+    const double weight = size_ratio * std::exp(-deviation * deviation / 2);
+    total_weight += weight;
+    spilled_weight +=
+        weight * compute_spilled_share(part, size_ratio * static_cast<double>(part.expected_row_count), row_bytes);
+  }
+  return spilled_weight / total_weight;
 }
 
 // Returns splitters with distinct leading addresses, except for one address that has the workload's frequent key.
@@ -62,6 +84,7 @@ class PlanRecorder final : public PlanContext {
   PlanRecorder(const DatasetProfile& dataset, const SortSamples& samples) : dataset_(dataset), samples_(samples) {}
 
   const std::vector<Step>& get_steps() const { return steps_; }
+  uint64_t get_sample_count(JobIndex first_job) const { return sample_counts_.at(first_job); }
 
   StageId define_scan(StageSpec stage) override {
     steps_.push_back({.scan = std::move(stage),
@@ -92,7 +115,7 @@ class PlanRecorder final : public PlanContext {
   void fail_job(JobIndex, std::string message) override { throw Error(ErrorCode::kInvalidInput, message); }
 
  private:
-  std::vector<Bytes> build_sample_reports(const RoundSpec& round) const {
+  std::vector<Bytes> build_sample_reports(const RoundSpec& round) {
     std::vector<Bytes> reports;
     for (const Bytes& message : round.task_parameters) {
       const auto parameters = decode_message<SplitterParameters>(message);
@@ -104,6 +127,7 @@ class PlanRecorder final : public PlanContext {
                             .max_row_bytes = sample.max_row_bytes,
                             .counts = parameters.policy.choose_range_counts(row_count),
                             .regions = sample.regions};
+      sample_counts_[parameters.sort.spec.get_first_job()] = shape.sample_count;
       reports.push_back(
           encode_message(SplitterReport{shape, build_splitters(parameters.sort.spec, shape.counts.get_range_count())}));
     }
@@ -117,14 +141,15 @@ class PlanRecorder final : public PlanContext {
   size_t closed_step_count_ = 0;
   size_t released_step_count_ = 0;
   std::map<StageId, std::vector<Bytes>> reports_;
+  std::map<JobIndex, uint64_t> sample_counts_;
   StageId stage_count_ = 0;
 };
 
 class PlanModeler {
  public:
   PlanModeler(const DatasetProfile& dataset, const ClusterProfile& cluster, const PlanningResult& planning,
-              const SortSamples& samples)
-      : dataset_(dataset), cluster_(cluster), planning_(planning), samples_(samples) {}
+              const SortSamples& samples, const PlanRecorder& recorder)
+      : dataset_(dataset), cluster_(cluster), planning_(planning), samples_(samples), recorder_(recorder) {}
 
   // Models a sample, or a group of sorts.
   StepModel model_recorded_step(const PlanRecorder::Step& recorded) const {
@@ -137,6 +162,7 @@ class PlanModeler {
     if (recorded.scan.function == kWindowScanFunction) {
       const auto parameters = decode_message<RouteParameters>(recorded.scan.parameters);
       step.scan.function = recorded.scan.function;
+      step.scan.cpu_seconds += cpu_cost::kWindowPerRun * parameters.input.run_count;
       step.scan.input_bytes = parameters.input.read_bytes;
       step.scan.extent_bytes = parameters.input.read_bytes / parameters.input.read_count;
       step.scan.buffer_bytes = static_cast<double>(parameters.run_buffer.memory_bytes);
@@ -240,7 +266,9 @@ class PlanModeler {
     }
     add_round(step, round, work);
     step.rounds.back().expected_part_bytes = expected_part_bytes;
-    step.rounds.back().spilled_share = compute_spilled_share(round, shuffle.mean_row_bytes);
+    step.rounds.back().spilled_share = compute_mean_spilled_share(
+        round, shuffle.mean_row_bytes,
+        static_cast<double>(recorder_.get_sample_count(round.jobs[0])) / first_output.part_count);
   }
 
   // A scan writes runs of at most its memory, and each run has one extent for each task.
@@ -259,6 +287,7 @@ class PlanModeler {
   const ClusterProfile& cluster_;
   const PlanningResult& planning_;
   const SortSamples& samples_;
+  const PlanRecorder& recorder_;
 };
 
 }  // namespace
@@ -276,7 +305,7 @@ std::vector<PlanModel> model_plans(const Manifest& manifest, const DatasetProfil
     const auto dataset = datasets.find(first_job.dataset);
     PlanRecorder recorder(dataset->second, samples);
     plan.run(recorder);
-    const PlanModeler modeler(dataset->second, cluster, planning, samples);
+    const PlanModeler modeler(dataset->second, cluster, planning, samples, recorder);
     PlanModel& model = models.emplace_back();
     model.scratch_share = plan.scratch_share;
     model.has_filter = first_job.has_filter();

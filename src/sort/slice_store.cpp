@@ -20,7 +20,8 @@ SliceStore::SliceStore(MemoryBudget& budget, size_t memory_bytes, size_t range_c
       bounds_(budget, range_count * bounded_word_count_),
       arena_(budget, memory_bytes - kSpillBufferBytes - view_bytes(ranges_).size() - view_bytes(bounds_).size(),
              range_count),
-      spill_reservation_(budget, kSpillBufferBytes) {
+      spill_reservation_(budget, kSpillBufferBytes),
+      spill_share_(get_spill_share(memory_bytes)) {
   std::ranges::fill(bounds_, WordBounds{~Word{0}, 0});
 }
 
@@ -53,8 +54,11 @@ std::span<const WordBounds> SliceStore::get_bounds(size_t range) const {
   return {bounds_.data() + range * bounded_word_count_, ranges_[range].row_count > 0 ? bounded_word_count_ : 0};
 }
 
+// The ranges take turns, so that a small excess spills little, and each range has grown for a whole cycle.
 void SliceStore::spill_chains() {
-  for (Range& range : ranges_) {
+  const double min_free_share = arena_.get_free_share() + spill_share_;
+  for (size_t count = 0; count < ranges_.size() && arena_.get_free_share() < min_free_share; ++count) {
+    Range& range = ranges_[next_spilled_range_++ % ranges_.size()];
     if (range.chain.size == 0) continue;
     for (PageChain unread = range.chain; unread.size > 0;) append_spilled_bytes(arena_.read_next_page(unread));
     finish_extent(range, range.chain.size);

@@ -24,6 +24,10 @@ class SliceStore {
              std::function<File()> create_spill_file);
   // Returns the memory_bytes that hold `slice_bytes`, with the bounds and the unused ends of pages.
   static size_t get_memory_bytes(size_t slice_bytes) { return kMinMemoryBytes + slice_bytes + slice_bytes / 16; }
+  // Returns the share of its content that a full store writes to the file at once.
+  static double get_spill_share(size_t memory_bytes) {
+    return std::clamp(4.0 * kMiB / static_cast<double>(memory_bytes), 1.0 / 16, 1.0);
+  }
 
   // `source` replaces the slice's tag.
   void add_slice(size_t range, ByteSpan slice, uint32_t source);
@@ -64,6 +68,8 @@ class SliceStore {
   Array<WordBounds> bounds_;  // By range, then by word.
   PageArena arena_;
   Reservation spill_reservation_;
+  double spill_share_;
+  size_t next_spilled_range_ = 0;
   Bytes spill_buffer_;
   std::shared_mutex spill_file_mutex_;
   SpillFile spill_file_;

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/failpoint.h"
+
 namespace tercet {
 
 using namespace segment_format;
@@ -265,7 +267,9 @@ FrameCursor::Summary FrameCursor::summarize_block(size_t block) const {
 void FrameCursor::select_words() {
   uses_.assign(parser_.block_count * word_count_, plan_.select_words ? kUnusedWord : kNeededWord);
   absent_probes_.assign(parser_.block_count, 0);
-  for (size_t block = 0; plan_.select_words && block < parser_.block_count; ++block) {
+  // A planted bug, for tests of a sort's verification.
+  const size_t first_block = is_sliced() && evaluate_failpoint("bug.skip_window_block") ? 1 : 0;
+  for (size_t block = first_block; plan_.select_words && block < parser_.block_count; ++block) {
     if (index_ && !find_piece(block).is_selected) continue;
     Summary summary = summarize_block(block);
     absent_probes_[block] = summary.absent_probes;
@@ -284,11 +288,14 @@ bool FrameCursor::is_boundary_block(size_t block) const {
 
 uint64_t FrameCursor::find_read_ahead_end(uint64_t end) const {
   if (!is_sliced() || plan_.boundary_cache == nullptr || !plan_.boundary) return end;
-  uint64_t word_end = 0;
-  for (size_t word = 0; word_end < end; ++word) {
-    const WordEntry& entry = parser_.get_entry(word, parser_.block_count - 1);
-    word_end = parser_.offset + entry.offset + entry.size;
-  }
+  const auto get_end = [&](const WordEntry& entry) { return parser_.offset + entry.offset + entry.size; };
+  const size_t index = std::ranges::lower_bound(parser_.entries, end, {}, get_end) - parser_.entries.begin();
+  // The word's later blocks belong to other sorted runs.
+  const Piece& piece = find_piece(index % parser_.block_count);
+  const size_t end_block =
+      std::ranges::lower_bound(parser_.first_rows, piece.first_row + piece.row_count - first_row_) -
+      parser_.first_rows.begin();
+  const uint64_t word_end = get_end(parser_.get_entry(index / parser_.block_count, end_block - 1));
   const size_t alignment = plan_.boundary_cache->get_read_alignment();
   return std::min(word_end, divide_rounding_up(end, alignment) * alignment);
 }

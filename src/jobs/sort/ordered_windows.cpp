@@ -13,7 +13,6 @@ namespace {
 
 // Shares of the task memory.
 constexpr double kPartMemoryShare = 0.36;
-constexpr double kMaxCacheShare = 0.12;
 constexpr double kWholeShuffleShare = 0.45;  // A smaller shuffle stays in memory without windows.
 // What a thread of a routing scan needs besides its partition buffers.
 constexpr double kScanThreadBytes = 3 * kMiB;
@@ -25,6 +24,11 @@ constexpr double kWindowSeconds = 0.03;
 constexpr double kMinCachedWindowBytes = 12 * kMiB;
 // A boundary within a key of a larger share of a window would make two scans read all rows of that key.
 constexpr double kMaxDividedKeyShare = 0.05;
+// From this task memory on, a window is large even if many are open. Their scans, transfers and exports then overlap.
+constexpr uint64_t kMinLargeWindowTaskBytes = 4 * kGiB;
+constexpr size_t kOpenLargeWindowCount = 6;
+// The most memory that a cache can use for reading ahead, relative to that of the boundary blocks.
+constexpr double kReadAheadCacheFactor = 16;
 constexpr double kForcedWindowCount = 8;
 
 // The end of a part other than a sort's last.
@@ -60,13 +64,16 @@ WindowSizing::WindowSizing(const DatasetProfile& dataset, const ClusterProfile& 
       stored_bytes_(scanned_share * ordered_share_ * static_cast<double>(dataset.stored_bytes)),
       run_count_(std::max(scanned_share * static_cast<double>(dataset.sorted_run_count), 1.0)),
       boundary_bytes_(run_count_ / cluster.worker_count *
-                      static_cast<double>(estimate_boundary_bytes(word_count_, stored_bytes_ / record_count_))) {
+                      static_cast<double>(estimate_boundary_bytes(word_count_, stored_bytes_ / record_count_))),
+      has_large_windows_(cluster.task_memory_bytes >= kMinLargeWindowTaskBytes ||
+                         evaluate_failpoint("sort.force_large_windows")),
+      open_window_count_(has_large_windows_ ? kOpenLargeWindowCount : 2) {
   const auto task_bytes = static_cast<double>(cluster.task_memory_bytes);
-  cache_bytes_ = std::min(kWindowBufferMargin * boundary_bytes_, kMaxCacheShare * task_bytes);
+  cache_bytes_ = std::min((has_large_windows_ ? kReadAheadCacheFactor : kWindowBufferMargin) * boundary_bytes_,
+                          kMaxBoundaryCacheShare * task_bytes);
   const double scan_bytes = cache_bytes_ + kWindowPartitionShare * task_bytes + cluster.thread_count * kScanThreadBytes;
-  // One window is scanned while the previous one is sorted.
   window_bytes_ = cluster.worker_count * std::max((1 - kPartMemoryShare) * task_bytes - scan_bytes, 0.0) /
-                  (kWindowBufferMargin + kResidentMargin);
+                  (kWindowBufferMargin + static_cast<double>(open_window_count_ - 1) * kResidentMargin);
   if (evaluate_failpoint("sort.force_windows")) window_bytes_ = stored_bytes_ / kForcedWindowCount;
 }
 
@@ -89,7 +96,9 @@ RouteInput WindowSizing::describe_input(SortKeyRange range, double row_share, do
           .row_share = ordered_share_,
           .read_bytes = row_share * stored_bytes_ + repeated_bytes,
           .read_count = run_count * estimate_range_read_count(word_count_, stored_bytes_ / record_count_,
-                                                              row_share * record_count_ / run_count)};
+                                                              row_share * record_count_ / run_count,
+                                                              cache_bytes_ * cluster_.worker_count / run_count),
+          .run_count = run_count};
 }
 
 bool WindowSizing::is_faster_than_scratch(double shuffle_bytes, double scan_share, double run_share) const {

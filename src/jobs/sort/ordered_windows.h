@@ -14,7 +14,11 @@ class WindowSizing {
 
   // Returns the size of one window's shuffle on all workers; 0 if their memory is too small.
   double get_window_bytes() const { return window_bytes_; }
-  // Returns the task memory that two windows leave to the parts' tasks.
+  // Returns how many windows are in memory at once: one is scanned while the others are sorted and exported.
+  size_t get_open_window_count() const { return open_window_count_; }
+  // Returns whether a window takes each worker seconds. Its parts then have several threads.
+  bool has_large_windows() const { return has_large_windows_; }
+  // Returns the task memory that the open windows leave to the parts' tasks.
   size_t get_part_memory_bytes() const;
   double get_ordered_share() const { return ordered_share_; }
   uint32_t count_windows(double shuffle_bytes) const;
@@ -33,6 +37,8 @@ class WindowSizing {
   double stored_bytes_;
   double run_count_;
   double boundary_bytes_;  // What a worker's cache needs to prevent all repeated reads.
+  bool has_large_windows_;
+  size_t open_window_count_;
   double cache_bytes_;
   double window_bytes_;
 };

@@ -49,7 +49,7 @@ class SortPlanner {
     if (!refusal_reason.empty()) return estimate;
     if (!sort.has_filter) estimate.retained_bytes = estimate_retained_bytes(shuffle_bytes, cluster_);
     total_shuffle_bytes_ += shuffle_bytes;
-    add_to_family(std::move(sort), std::move(sizing));
+    add_to_family(std::move(sort), std::move(sizing), job.is_incremental);
     accepted_jobs_.push_back(job.index);
     return estimate;
   }
@@ -99,7 +99,7 @@ class SortPlanner {
                        format_byte_size(static_cast<double>(cluster_.memory_cap_bytes)), cap_bytes / kMiB);
   }
 
-  void add_to_family(SortJob job, SortSizing sizing) {
+  void add_to_family(SortJob job, SortSizing sizing, bool is_incremental) {
     std::vector<size_t>& indexes = open_family_indexes_[job.spec.encode_order()];
     std::erase_if(indexes, [&](size_t index) { return families_[index].sizings.size() == kMaxSampledSortCount; });
     for (const size_t index : indexes) {
@@ -107,7 +107,7 @@ class SortPlanner {
     }
     if (indexes.size() == kMaxOpenFamilyCount) indexes.erase(indexes.begin());
     indexes.push_back(families_.size());
-    families_.push_back({{std::move(job)}, {std::move(sizing)}});
+    families_.push_back({{std::move(job)}, {std::move(sizing)}, is_incremental});
   }
 
   // Adds `job`, which has the family's order, unless the outputs would then not fit a task.
@@ -117,7 +117,8 @@ class SortPlanner {
                      cluster_.task_memory_bytes + SortSizing::get_min_task_bytes(job.spec, dataset_.schema)) {
       return false;
     }
-    SortFamily extended{family.jobs, {std::from_range, family.sizings | std::views::take(family.jobs.size())}};
+    SortFamily extended{
+        family.jobs, {std::from_range, family.sizings | std::views::take(family.jobs.size())}, family.is_incremental};
     extended.jobs.push_back(job);
     extended.sizings.push_back(sizing);
     const SortSizing& shared = extended.sizings.emplace_back(

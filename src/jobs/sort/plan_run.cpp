@@ -31,6 +31,8 @@ struct SampledShuffle {
   uint32_t started_stage_count = 0;
   std::vector<std::vector<PartReport>> reports;  // By job, then by part.
   bool has_ended = false;                        // Its jobs were cancelled or aborted.
+  bool is_incremental = false;
+  bool reads_key_ranges = false;
 };
 
 struct ShuffleWindow {
@@ -48,7 +50,8 @@ struct ScanGroup {
   double shuffle_bytes = 0;
   double part_bytes = 0;  // Of all its jobs.
   uint64_t row_count = 0;
-  StageId scan = 0;  // One of those that all its stages read.
+  StageId scan = 0;                            // One of those that all its stages read.
+  size_t max_open_count = kMaxOpenGroupCount;  // Of the groups, while this one is open.
 
   void add_window(const ShuffleWindow& window) {
     const SortShape& shape = window.shuffle->sort.shape;
@@ -170,17 +173,23 @@ class SortPlanRun {
   void run_ordered_windows(const Shuffles& members) {
     const WindowSizing& sizing = members[0]->sizing->get_window_sizing();
     std::vector<StorageOrder> orders;
-    for (const auto& shuffle : members) orders.emplace_back(shuffle->sort, dataset_);
+    for (const auto& shuffle : members) {
+      orders.emplace_back(shuffle->sort, dataset_);
+      shuffle->reads_key_ranges = true;
+    }
     // A window goes to the disk if other tasks need its memory.
-    const double window_bytes = std::min(sizing.get_window_bytes(), disk_.get_window_bytes() / kMaxOpenGroupCount);
+    const double window_bytes = std::min(
+        sizing.get_window_bytes(), disk_.get_window_bytes() / static_cast<double>(sizing.get_open_window_count()));
     const auto windows = divide_into_windows(orders, window_bytes / sizing.get_ordered_share());
-    std::vector<ScanGroup> groups(windows.size());
+    std::vector<ScanGroup> groups(windows.size(), {.max_open_count = sizing.get_open_window_count()});
     for (const auto& [group, window] : std::views::zip(groups, windows)) {
       for (const auto& [shuffle, parts] : std::views::zip(members, window)) {
         if (parts.get_part_count() > 0) group.add_window({shuffle, parts});
       }
     }
     count_stages(groups);
+    // A first large window and its cache would take memory from all remaining parts of the previous group.
+    while (sizing.has_large_windows() && !open_groups_.empty()) finish_oldest_group();
     std::vector<StageId> unordered_scans;
     if (dataset_.ordered_record_count != dataset_.record_count)
       unordered_scans.push_back(context_.define_scan(plan_unordered_scan(members).value()));
@@ -220,12 +229,16 @@ class SortPlanRun {
     limit_sample_size(sample, kMaxSampleWindowShare * disk_.get_window_bytes(), dataset_, cluster_);
     StageSpec scan_stage = plan_sample_stage(sample, dataset_, cluster_).value();
     for (SampledSort& sort : sample.sorts) sort.spec.terms = {};
-    const size_t max_splitter_bytes =
-        (cluster_.max_parameter_bytes - scan_stage.parameters.size()) / sample.sorts.size() -
-        kSplitterReportOverheadBytes;
+    const auto sizings = families | std::views::transform(&SortFamily::sizings) | std::views::join;
+    const size_t splitter_share_bytes =
+        (cluster_.max_parameter_bytes - scan_stage.parameters.size()) /
+        std::ranges::fold_left(sizings | std::views::transform(&SortSizing::count_splitter_shares), size_t{0},
+                               std::plus());
     RoundSpec round{.name = "sample", .jobs = scan_stage.jobs, .stage = {.function = "sort.splitters"}};
     const StageId scan = round.inputs.emplace_back(context_.define_scan(std::move(scan_stage)));
-    for (SortSizing sizing : families | std::views::transform(&SortFamily::sizings) | std::views::join) {
+    for (SortSizing sizing : sizings) {
+      const size_t max_splitter_bytes =
+          sizing.count_splitter_shares() * splitter_share_bytes - kSplitterReportOverheadBytes;
       sizing.limit_part_size(disk_.get_window_bytes());
       round.stage.memory_bytes = std::max(round.stage.memory_bytes, sizing.get_splitter_stage_bytes());
       round.task_parameters.push_back(encode_message(
@@ -250,7 +263,7 @@ class SortPlanRun {
   // `reports` has one entry for each of the family's sizings.
   void add_shuffles(const SortFamily& family, std::span<const SplitterReport> reports, Shuffles& shuffles) {
     const auto add_shuffle = [&](size_t sample_index, std::span<const size_t> job_indexes) {
-      SampledShuffle shuffle{.sizing = &family.sizings[sample_index]};
+      SampledShuffle shuffle{.sizing = &family.sizings[sample_index], .is_incremental = family.is_incremental};
       for (const size_t index : job_indexes) {
         shuffle.jobs.push_back(&family.jobs[index]);
         shuffle.row_counts.push_back(reports[index].shape.row_count);
@@ -349,7 +362,8 @@ class SortPlanRun {
 
   // The group's stages read `inputs`, and `scans`, which no other stage reads.
   void start_group(ScanGroup group, std::vector<StageSpec> scans, std::vector<StageId> inputs) {
-    if (open_groups_.size() == kMaxOpenGroupCount) {
+    while (!open_groups_.empty() &&
+           open_groups_.size() >= std::min(group.max_open_count, open_groups_.front().max_open_count)) {
       finish_oldest_group();
       // This window takes the memory of that one.
       if (scans[0].function == kWindowScanFunction) context_.wait_for_release(finished_groups_.back().scan);
@@ -382,7 +396,7 @@ class SortPlanRun {
     for (const auto& [job, row_count] : std::views::zip(shuffle.jobs, shuffle.row_counts)) {
       SortShape shape = stage_shape;
       // Memory for the output of a part that spills would leave none for the tasks of the other threads.
-      shape.row_count = shuffle.sizing->is_spill_expected(stage_shape) ? 0 : row_count;
+      shape.row_count = round.stage.thread_count == 1 && shuffle.sizing->is_spill_expected(stage_shape) ? 0 : row_count;
       round.part_outputs.push_back({.job = job->spec.get_first_job(),
                                     .layout = job->layout,
                                     .first_part_index = parts.first_part,
@@ -390,6 +404,16 @@ class SortPlanRun {
                                     .part_bytes = shape.estimate_part_bytes()});
     }
     return round;
+  }
+
+  // The totals cover only the blocks that the windows' scans have selected.
+  void check_input_count(JobIndex job, std::span<const PartReport> reports) {
+    uint64_t count = 0;
+    for (const PartReport& report : reports) count += report.input.record_count;
+    if (count == dataset_.record_count) return;
+    context_.fail_job(
+        job, format_text("the sorted output failed verification: the key windows read {} records; expected {}", count,
+                         dataset_.record_count));
   }
 
   void finish_stage(SampledShuffle& shuffle, StageId stage) {
@@ -403,7 +427,9 @@ class SortPlanRun {
     }
     if (shuffle.reports[0].size() < shuffle.sort.shape.counts.part_count) return;
     const SortSpec& spec = shuffle.sort.spec;
-    for (const auto& [output, reports] : std::views::zip(spec.outputs, shuffle.reports)) {
+    for (const auto& [job, output, reports] : std::views::zip(shuffle.jobs, spec.outputs, shuffle.reports)) {
+      if (shuffle.reads_key_ranges && !shuffle.is_incremental && !job->has_filter)
+        check_input_count(output.job, reports);
       finish_sort_job(context_, spec, output, dataset_.schema, stage, reports);
     }
     shuffle.reports.clear();

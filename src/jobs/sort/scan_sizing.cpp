@@ -24,6 +24,7 @@ constexpr uint64_t kMinBufferRowCount = 128;  // Per sort and thread.
 // Allows for sampling error, and for workers that scan more than the mean.
 constexpr double kOutputMargin = 1.5;
 constexpr double kMinOutputMargin = 1.1;
+constexpr uint32_t kMinWindowThreadCount = 4;
 
 size_t scale_bytes(double factor, size_t size) { return static_cast<size_t>(factor * static_cast<double>(size)); }
 
@@ -153,6 +154,9 @@ std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool ma
   stage.thread_count = choose_scan_thread_count(dataset.record_count, 2 * thread_bytes, available_bytes, cluster);
   if (stage.thread_count == 0 && (sorts.size() > 1 || thread_bytes > available_bytes)) return std::nullopt;
   stage.thread_count = std::max(stage.thread_count, 1U);
+  // A window's scan has a third of the work, and runs beside the parts of earlier windows.
+  if (is_ordered && describe_output(sorts, cluster).expected_bytes < cluster.task_memory_bytes / 2)
+    stage.thread_count = std::min(stage.thread_count, std::max(cluster.thread_count / 2, kMinWindowThreadCount));
   stage.memory_bytes = shared_bytes + stage.thread_count * thread_bytes;
 
   RouteBuffers buffers = choose_route_buffers(stage.memory_bytes, cluster);
@@ -163,7 +167,7 @@ std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool ma
   const size_t resident_bytes = scale_bytes(kMaxResidentShare, free_bytes);
   if (may_stay_in_memory && scale_bytes(kMinOutputMargin, output.expected_bytes) <= resident_bytes)
     buffers.run_bytes = resident_bytes;
-  if (is_ordered) {
+  if (is_ordered && output.expected_bytes <= resident_bytes) {
     buffers = {.partition_bytes = scale_bytes(kWindowPartitionShare, cluster.task_memory_bytes),
                .run_bytes = std::min(resident_bytes, 1 + scale_bytes(kWindowBufferMargin, output.expected_bytes))};
   }

@@ -20,7 +20,9 @@ namespace {
 constexpr size_t kRangeBytes = 768 * kKiB;
 constexpr size_t kRefinedRangeBytes = 4 * kMiB;
 // Slices shrink to this size before a range is allowed to exceed the sorter's memory.
-constexpr uint64_t kMinSliceRowCount = 64;
+constexpr uint64_t kSmallSliceRowCount = 64;
+// They shrink further only so that a large part fits the memory.
+constexpr uint64_t kMinSliceRowCount = 32;
 constexpr size_t kSliceOverheadBytesPerWord = 8;
 // In packed rows. Short tasks balance the threads, are cheap to retry, and let the export start early.
 constexpr size_t kPartBytes = 32 * kMiB;
@@ -61,17 +63,29 @@ constexpr double kMaxRowSizeRatio = 1.3;
 constexpr uint32_t kMinStagePartsPerWorker = 2;
 constexpr uint32_t kMaxRowSizeStageCount = 16;
 // The splitters of more parts would exceed a sort's share of the parameter limit.
-constexpr double kMaxOrderedPartCount = 1 << 17;
+constexpr uint64_t kMaxOrderedPartCount = 1 << 18;
+constexpr double kLargeWindowPartsPerWorker = 8;
+constexpr uint64_t kMinLargePartBytes = 256 * kMiB;
+// Of the task memory, for one large part with its output.
+constexpr double kMaxPartMemoryShare = 0.98;
+// Of its input. A part that would spill more runs on one thread, and spills its output too.
+constexpr double kMaxSpilledShare = 0.7;
+// Standard deviations of the sampling error for which a task reserves memory. A large part spills only its excess.
+constexpr double kDeviationCount = 4;
+constexpr double kLargePartDeviationCount = 1.5;
 // What an IPv6 address takes beyond an IPv4 address.
 constexpr double kIpv6ExtraBytes = 12;
 
-// Returns a bound on the rows of one of `divisor` equal shares of the sample, which holds with probability 0.9999.
-uint64_t bound_row_count(const SortShape& shape, size_t divisor) {
+// Returns a bound on the rows of one of `divisor` equal shares of the sample. By default, its probability is 0.9999.
+uint64_t bound_row_count(const SortShape& shape, size_t divisor, double deviation_count = kDeviationCount) {
   const double sample_count = std::max(static_cast<double>(shape.sample_count) / static_cast<double>(divisor), 1.0);
-  const double margin = 1 + 4 / std::sqrt(sample_count) + 5 / sample_count;
+  const double margin =
+      1 + deviation_count / std::sqrt(sample_count) + (deviation_count * deviation_count - 1) / 3 / sample_count;
   return std::max(static_cast<uint64_t>(margin * static_cast<double>(shape.row_count)), kMinPlannedRowCount) / divisor +
          1;
 }
+
+bool is_part_large(const SortShape& shape) { return shape.estimate_part_bytes() > kMinLargePartBytes; }
 
 size_t get_min_part_bytes(const Schema& schema, const SortSpec& spec) {
   return get_part_task_bytes(schema, spec, 1, 0) + 2 * ExternalSorter::get_min_memory_bytes(spec.get_word_count()) +
@@ -120,7 +134,8 @@ SortSizing::SortSizing(SortSpec spec, bool has_filter, double scanned_share, con
       sorter_row_bytes_(ExternalSorter::get_memory_bytes(spec_.bounds, 1) -
                         ExternalSorter::get_memory_bytes(spec_.bounds, 0)),
       encoded_row_bytes_(std::clamp(estimate_encoded_row_bytes(dataset, windows_.get_ordered_share()), 1.0,
-                                    static_cast<double>(packed_row_bytes_))) {
+                                    static_cast<double>(packed_row_bytes_))),
+      has_large_windows_(windows_.has_large_windows() && are_ordered_windows_faster()) {
   const size_t tree_range_bytes = SplitterTree::get_memory_bytes(packed_row_bytes_ / sizeof(Word), 1);
   const uint64_t max_report_bytes =
       std::max(cluster.max_parameter_bytes, cluster.memory_cap_bytes / kReportMemoryDivisor);
@@ -205,50 +220,66 @@ uint64_t SortSizing::choose_rows_per_range() const {
   };
   const uint64_t preferred_row_count =
       std::max(kRangeBytes / sorter_row_bytes_, count_range_rows(kPreferredSliceRowCount));
-  return std::max({std::min(preferred_row_count, count_max_sorter_rows()), count_range_rows(kMinSliceRowCount),
+  const double fitting_row_count = count_fitting_rows(std::max(cluster_.thread_count / 2, 1U), count_max_sorter_rows());
+  uint64_t min_row_count = count_range_rows(kSmallSliceRowCount);
+  if (has_large_windows_) {
+    // A window's scan divides its buffers among few ranges, so its slices are large anyway.
+    min_row_count = dataset_.record_count / kMaxOrderedPartCount;
+  } else if (fitting_row_count * encoded_row_bytes_ > kMinLargePartBytes) {
+    min_row_count =
+        std::clamp(static_cast<uint64_t>(fitting_row_count), count_range_rows(kMinSliceRowCount), min_row_count);
+  }
+  return std::max({std::min(preferred_row_count, count_max_sorter_rows()), min_row_count,
                    divide_rounding_up(dataset_.record_count, policy_.max_range_count), uint64_t{1}});
 }
 
-uint64_t SortSizing::choose_rows_per_part() const {
+double SortSizing::count_fitting_rows(size_t thread_count, uint64_t rows_per_range) const {
   const double sorter_bytes =
-      kSizeMargin * static_cast<double>(std::min(policy_.rows_per_range, count_max_sorter_rows()) * sorter_row_bytes_);
+      kSizeMargin * static_cast<double>(std::min(rows_per_range, count_max_sorter_rows()) * sorter_row_bytes_);
   const double thread_bytes = sorter_bytes + static_cast<double>(get_min_part_bytes(dataset_.schema, spec_));
-  const auto count_fitting_rows = [&](size_t thread_count) {
-    return (static_cast<double>(get_part_share_bytes(thread_count)) -
-            static_cast<double>(thread_count) * thread_bytes) /
-           (encoded_row_bytes_ * (kSizeMargin + kSortedSizeRatio * estimate_output_multiple(spec_)));
+  return (static_cast<double>(get_part_share_bytes(thread_count)) - static_cast<double>(thread_count) * thread_bytes) /
+         (encoded_row_bytes_ * (kSizeMargin + kSortedSizeRatio * estimate_output_multiple(spec_)));
+}
+
+uint64_t SortSizing::choose_rows_per_part() const {
+  const auto count_rows = [&](uint32_t thread_count) {
+    return count_fitting_rows(std::max(thread_count, 1U), policy_.rows_per_range);
   };
   const double preferred_row_count = static_cast<double>(kPartBytes) / static_cast<double>(packed_row_bytes_);
   const double extent_row_count = kExtentBytes / encoded_row_bytes_ *
                                   estimate_run_count(encoded_row_bytes_ * static_cast<double>(dataset_.record_count));
   double row_count = std::max(
-      {std::min(preferred_row_count, count_fitting_rows(1)),
-       std::min(extent_row_count, count_fitting_rows(std::max(cluster_.thread_count / 4, 1U))),
-       std::min(kLargePartExtentShare * extent_row_count, count_fitting_rows(std::max(cluster_.thread_count / 2, 1U))),
-       1.0});
+      {std::min(preferred_row_count, count_rows(1)), std::min(extent_row_count, count_rows(cluster_.thread_count / 4)),
+       std::min(kLargePartExtentShare * extent_row_count, count_rows(cluster_.thread_count / 2)), 1.0});
   if (are_ordered_windows_faster()) {
     const double window_row_count = windows_.get_window_bytes() / cluster_.worker_count / encoded_row_bytes_;
-    const double max_row_count =
-        std::max(std::min(window_row_count / kMinStagePartsPerWorker, count_fitting_rows(1)), 1.0);
-    if (static_cast<double>(dataset_.record_count) / max_row_count <= kMaxOrderedPartCount)
+    const double max_row_count = std::max(std::min(window_row_count / kMinStagePartsPerWorker, count_rows(1)), 1.0);
+    const double min_row_count = static_cast<double>(dataset_.record_count) / kMaxOrderedPartCount;
+    if (has_large_windows_) {
+      row_count = std::min(row_count, std::max(min_row_count, window_row_count / kLargeWindowPartsPerWorker));
+    } else if (min_row_count <= max_row_count) {
       row_count = std::min(row_count, max_row_count);
+    }
   }
   return std::max(policy_.rows_per_range, static_cast<uint64_t>(row_count));
 }
 
+// Parts with ranks are exported after the last window, and their shuffle is kept until then.
+bool SortSizing::has_deferred_export() const {
+  return !cluster_.stores_output && std::ranges::any_of(spec_.outputs, &SortOutput::has_rank);
+}
+
 bool SortSizing::are_ordered_windows_faster() const {
-  return has_storage_order_ &&
+  return has_storage_order_ && !has_deferred_export() &&
          windows_.is_faster_than_scratch(
              kSortedSizeRatio * encoded_row_bytes_ * static_cast<double>(dataset_.record_count), 1);
 }
 
 bool SortSizing::can_use_ordered_windows(const SortShape& shape) const {
-  // Parts with ranks are exported after the last window, and their shuffle is kept until then.
-  if (!cluster_.stores_output && std::ranges::any_of(spec_.outputs, &SortOutput::has_rank)) return false;
-  if (!has_storage_order_) return false;
+  if (!has_storage_order_ || has_deferred_export()) return false;
   // A window has too few parts of several threads to overlap their fetching, sorting and export.
   const StageSpec stage = plan_part_stage({}, shape);
-  return (stage.thread_count == 1 && stage.memory_bytes <= windows_.get_part_memory_bytes()) ||
+  return ((stage.thread_count == 1 || has_large_windows_) && stage.memory_bytes <= windows_.get_part_memory_bytes()) ||
          evaluate_failpoint("sort.force_windows");
 }
 
@@ -289,6 +320,10 @@ SampledSort SortSizing::plan_sample(BlockKind source) const {
   return sort;
 }
 
+size_t SortSizing::count_splitter_shares() const {
+  return !has_filter_ && estimate_shape().counts.part_count > kMaxOrderedPartCount / 2 ? 2 : 1;
+}
+
 size_t SortSizing::get_splitter_stage_bytes() const {
   // A further tier is read when the sample has less than half the required size.
   const double factor = has_filter_ ? kTierRateFactor / 2 : kSizeMargin;
@@ -300,15 +335,32 @@ size_t SortSizing::get_splitter_stage_bytes() const {
 }
 
 size_t SortSizing::estimate_store_bytes(const SortShape& shape) const {
-  const double slice_row_count =
-      std::max(1.0, std::min(estimate_slice_row_count(shape.counts.get_range_count()),
-                             static_cast<double>(shape.row_count) /
-                                 static_cast<double>(shape.counts.get_range_count() * cluster_.worker_count *
-                                                     cluster_.thread_count)));
+  const double slice_row_count = std::max(
+      1.0,
+      std::min(
+          has_large_windows_ ? 1.0 * kPreferredSliceRowCount : estimate_slice_row_count(shape.counts.get_range_count()),
+          static_cast<double>(shape.row_count) /
+              static_cast<double>(shape.counts.get_range_count() * cluster_.worker_count * cluster_.thread_count)));
   const double row_bytes =
       shape.max_row_bytes + static_cast<double>(kSliceOverheadBytesPerWord * spec_.get_word_count()) / slice_row_count;
-  const uint64_t row_count = std::min(bound_row_count(shape, shape.counts.part_count), dataset_.record_count);
+  const uint64_t row_count =
+      std::min(bound_row_count(shape, shape.counts.part_count,
+                               is_part_large(shape) ? kLargePartDeviationCount : kDeviationCount),
+               dataset_.record_count);
   return SliceStore::get_memory_bytes(static_cast<size_t>(row_bytes * static_cast<double>(row_count)));
+}
+
+// A task that takes the memory of several threads does their work too. A large part's threads idle while it receives
+// its input, and parts have only a share of the memory beside large windows.
+uint32_t SortSizing::choose_part_thread_count(const SortShape& shape, double task_bytes) const {
+  double share_count = task_bytes / static_cast<double>(get_part_share_bytes(1));
+  if (has_large_windows_) {
+    share_count *=
+        static_cast<double>(cluster_.task_memory_bytes) / static_cast<double>(windows_.get_part_memory_bytes());
+  } else if (is_part_large(shape)) {
+    share_count *= 2;
+  }
+  return static_cast<uint32_t>(std::clamp<double>(std::round(share_count), 1, cluster_.thread_count));
 }
 
 StageSpec SortSizing::plan_part_stage(PartParameters parameters, const SortShape& shape) const {
@@ -319,7 +371,7 @@ StageSpec SortSizing::plan_part_stage(PartParameters parameters, const SortShape
   uint64_t range_row_count = std::min(bound_row_count(shape, shape.counts.get_range_count()), dataset_.record_count);
   const bool is_range_oversized = ExternalSorter::get_memory_bytes(spec_.bounds, range_row_count) >
                                       std::max(get_part_share_bytes(1), kMinPartShareBytes) ||
-                                  range_row_count > ExternalSorter::kMaxRowCapacity;
+                                  range_row_count > ExternalSorter::kMaxRowCapacity || is_part_large(shape);
   if (parameters.range_count == 1 && (is_range_oversized || evaluate_failpoint("sort.force_refinement"))) {
     const uint64_t preferred_row_count = std::min(kRefinedRangeBytes / sorter_row_bytes_, count_max_sorter_rows());
     parameters.refined_range_count = std::clamp<uint64_t>(
@@ -332,22 +384,27 @@ StageSpec SortSizing::plan_part_stage(PartParameters parameters, const SortShape
   }
   parameters.sorter_bytes = ExternalSorter::get_memory_bytes(spec_.bounds, range_row_count);
 
-  // A task that takes the memory of several threads does their work too.
   const double output_bytes = estimate_output_multiple(spec_) * static_cast<double>(shape.estimate_part_bytes());
-  const double share_count =
-      (static_cast<double>(parameters.store_bytes) + output_bytes) / static_cast<double>(get_part_share_bytes(1));
   uint32_t thread_count =
-      std::min({static_cast<uint32_t>(std::clamp<double>(std::round(share_count), 1, cluster_.thread_count)),
-                std::max(parameters.range_count, parameters.refined_range_count)});
+      std::min(choose_part_thread_count(shape, static_cast<double>(parameters.store_bytes) + output_bytes),
+               std::max(parameters.range_count, parameters.refined_range_count));
   if (evaluate_failpoint("sort.force_threads")) thread_count = cluster_.thread_count;
   const auto get_task_bytes = [&] {
     return get_part_task_bytes(dataset_.schema, spec_, thread_count, parameters.refined_range_count) +
            thread_count * parameters.sorter_bytes + parameters.store_bytes;
   };
+  // A large part that exceeds the memory keeps its threads and its output, and spills some of its input.
+  const double excess_bytes = static_cast<double>(get_task_bytes()) + output_bytes -
+                              kMaxPartMemoryShare * static_cast<double>(cluster_.task_memory_bytes);
+  if (is_part_large(shape) && thread_count > 1 && excess_bytes > 0 &&
+      excess_bytes <= kMaxSpilledShare * static_cast<double>(parameters.store_bytes))
+    parameters.store_bytes -= static_cast<uint64_t>(excess_bytes);
+  const bool is_far_too_large = is_part_large(shape) && get_task_bytes() > cluster_.task_memory_bytes;
   while (thread_count > 1 && get_task_bytes() > cluster_.task_memory_bytes) --thread_count;
-  if (get_task_bytes() > cluster_.task_memory_bytes) {
+  if (is_far_too_large || get_task_bytes() > cluster_.task_memory_bytes) {
     // The part spills whatever it gets. A single range is then merged, since storing it first would only add a pass.
     parameters.refined_range_count = 0;
+    thread_count = 1;
     const size_t task_bytes = std::max(cluster_.task_memory_bytes / cluster_.thread_count, get_part_share_bytes(1));
     const size_t buffer_bytes = task_bytes - get_part_task_bytes(dataset_.schema, spec_, 1, 0);
     parameters.sorter_bytes = parameters.range_count == 1
@@ -460,6 +517,7 @@ JobEstimate SortSizing::estimate_job(uint32_t window_count) const {
     estimate.explanation +=
         format_text(". It reads the ordered segments in {} key windows, which stay in memory", count);
     estimate.scan_count = 1;
+    estimate.cpu_seconds += cpu_cost::kWindowPerRun * count * input.run_count;
     estimate.scanned_bytes = count * input.read_bytes + unordered_share * static_cast<double>(dataset_.stored_bytes);
     estimate.temporary_bytes *= unordered_share;
     estimate.disk_bytes *= unordered_share;
@@ -469,7 +527,8 @@ JobEstimate SortSizing::estimate_job(uint32_t window_count) const {
   }
 
   // As in AdmissionQueue, a task also reserves its output unless that can never fit.
-  const uint64_t reserved_bytes = part_stage.memory_bytes + (is_spilled ? 0 : shape.estimate_part_bytes());
+  const uint64_t reserved_bytes =
+      part_stage.memory_bytes + (is_spilled && part_stage.thread_count == 1 ? 0 : shape.estimate_part_bytes());
   const uint64_t admitted_count =
       std::clamp<uint64_t>(cluster_.task_memory_bytes /
                                (reserved_bytes > cluster_.task_memory_bytes ? part_stage.memory_bytes : reserved_bytes),

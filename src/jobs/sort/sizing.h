@@ -33,6 +33,8 @@ class SortSizing {
   // Returns whether the segments' stored samples are too few to balance the ranges.
   bool needs_record_sample() const;
   SampledSort plan_sample(BlockKind source) const;
+  // Returns the sort's weight when a sample round divides the limit on its reports.
+  size_t count_splitter_shares() const;
   size_t get_splitter_stage_bytes() const;
   // Returns the stage of the tasks that sort the parts. `parameters` has the route stages, the spec and the first part.
   StageSpec plan_part_stage(PartParameters parameters, const SortShape& shape) const;
@@ -55,8 +57,12 @@ class SortSizing {
   // Returns the number of runs in the whole cluster, each of which has one extent for each part.
   double estimate_run_count(double shuffle_bytes) const;
   size_t estimate_store_bytes(const SortShape& shape) const;
+  // Returns the rows of a part that fits the memory of `thread_count` threads. The result can be negative.
+  double count_fitting_rows(size_t thread_count, uint64_t rows_per_range) const;
   uint64_t choose_rows_per_range() const;
   uint64_t choose_rows_per_part() const;
+  uint32_t choose_part_thread_count(const SortShape& shape, double task_bytes) const;
+  bool has_deferred_export() const;
   bool are_ordered_windows_faster() const;
 
   SortSpec spec_;
@@ -68,6 +74,7 @@ class SortSizing {
   size_t packed_row_bytes_;
   size_t sorter_row_bytes_;
   double encoded_row_bytes_;
+  bool has_large_windows_;  // Whether the sort is expected to run in such windows; see WindowSizing.
   RangePolicy policy_;
 };
 

@@ -123,8 +123,9 @@ struct RouteInput {
   uint64_t boundary_cache_bytes = 0;
   // The planner's estimates.
   double row_share = 1;   // Of the rows of the sorts' windows.
-  double read_bytes = 0;  // These two only with SegmentSelection::kOrdered.
+  double read_bytes = 0;  // These three only with SegmentSelection::kOrdered.
   double read_count = 0;
+  double run_count = 0;
 };
 
 struct RouteParameters {

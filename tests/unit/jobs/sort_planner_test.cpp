@@ -134,8 +134,25 @@ TEST(SortPlannerTest, UsesOrderedWindowsOnlyWhereTheyGain) {
   EXPECT_EQ(estimate_sort("src_addr").window_count, 1U) << "short runs would be read whole by every window";
 }
 
+TEST(SortPlannerTest, SortInStorageOrderWritesNoScratchOnFullMachines) {
+  for (const uint32_t worker_count : {10, 100, 1000}) {
+    DatasetProfile dataset = build_flows(30'000'000'000ULL * worker_count, 18);
+    dataset.sort_key_words = list_sort_key_words(dataset.schema, get_default_sort_key(dataset.schema));
+    dataset.ordered_record_count = dataset.record_count;
+    dataset.sorted_run_count = dataset.record_count >> 21;
+    ClusterProfile cluster = build_cluster_profile(worker_count, 16, 64'000'000'000);
+    cluster.disk_bytes_per_second = 2e9;
+    const JobEstimate estimate =
+        estimate_job({.kind = "sort", .round_budget = 3, .fields = {{"key", {"src_addr"}}}}, dataset, cluster);
+    EXPECT_GT(estimate.window_count, 1U) << estimate.explanation;
+    EXPECT_EQ(estimate.temporary_bytes, 0) << estimate.explanation;
+    EXPECT_GT(estimate.scanned_bytes / estimate.disk_operation_count, 32.0 * kKiB);
+  }
+}
+
 TEST(SortPlannerTest, SpillingPartsUseEveryThread) {
-  for (const auto& [worker_count, memory_bytes] : {std::pair(1000U, 32'000'000'000ULL), {4000U, 64'000'000'000ULL}}) {
+  for (const auto& [worker_count, memory_bytes] :
+       {std::pair(1000U, 16'000'000'000ULL), {1000U, 26'000'000'000ULL}, {4000U, 32'000'000'000ULL}}) {
     const DatasetProfile dataset = build_flows(30'000'000'000ULL * worker_count);
     const JobEstimate estimate =
         estimate_job(build_job(dataset), dataset, build_cluster_profile(worker_count, 16, memory_bytes));

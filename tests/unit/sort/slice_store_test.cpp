@@ -41,6 +41,24 @@ TEST(SliceStoreTest, ReturnsEachRangesSlicesWithAndWithoutSpilling) {
   }
 }
 
+TEST(SliceStoreTest, SmallExcessSpillsLittle) {
+  constexpr size_t kMemoryBytes = 32 * kMiB;
+  constexpr size_t kRangeCount = 64;
+  SliceStore store(get_unlimited_budget(), kMemoryBytes, kRangeCount, 0,
+                   [] { return File::create_temporary(testing::TempDir()); });
+  Bytes slice(16 * kKiB);
+  const SliceHeader header{static_cast<uint32_t>(slice.size())};
+  std::memcpy(slice.data(), &header, sizeof(header));
+  for (size_t index = 0; index < kMemoryBytes / slice.size(); ++index) store.add_slice(index % kRangeCount, slice, 0);
+  EXPECT_GT(store.get_spilled_bytes(), 0U);
+  EXPECT_LT(store.get_spilled_bytes(), kMemoryBytes / 4);
+  Array<uint8_t> buffer(get_unlimited_budget(), SliceStore::kReadBufferBytes);
+  size_t size = 0;
+  for (size_t range = 0; range < kRangeCount; ++range)
+    store.take_slices(range, buffer, [&](ByteSpan bytes) { size += bytes.size(); });
+  EXPECT_EQ(size, kMemoryBytes);
+}
+
 TEST(SliceStoreTest, BoundsLetOneSorterSortEveryRange) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     std::mt19937_64 random(seed);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <fstream>
 #include <random>
 #include <ranges>
 
@@ -186,6 +187,46 @@ TEST_F(KeyRangeScanTest, ConsecutiveRangesReadEachByteOnce) {
     EXPECT_EQ(counters.storage_read_bytes < stored_bytes * 11 / 10, cache_bytes == kMiB)
         << counters.storage_read_bytes << " of " << stored_bytes;
   }
+}
+
+TEST_F(KeyRangeScanTest, SpareCacheMemorySavesReads) {
+  const std::vector<Row> rows = select_range(write_segment(kKeyWords, 32 * kMiB), {});
+  constexpr size_t kRangeCount = 40;
+  std::vector<std::vector<Word>> bounds(kRangeCount + 1);
+  for (size_t index = 1; index < kRangeCount; ++index) bounds[index] = get_key(rows[rows.size() * index / kRangeCount]);
+  std::sort(bounds.begin(), bounds.end() - 1);
+  const auto count_process_reads = [] {
+    std::ifstream input("/proc/self/io");
+    std::string name;
+    uint64_t count = 0;
+    while (input >> name >> count && name != "syscr:") {
+    }
+    return count;
+  };
+  const auto count_scan_reads = [&](bool reads_ahead) {
+    const auto cache = std::make_shared<BoundaryCache>(16 * kMiB);
+    const uint64_t earlier_count = count_process_reads();
+    counters.storage_read_bytes = 0;
+    for (uint64_t scan_id = 0; const auto& [first, last] : bounds | std::views::pairwise) {
+      if (reads_ahead) cache->start_scan(++scan_id);
+      EXPECT_TRUE(scan_rows({declare_scan("", SegmentSelection::kOrdered, {first, last})}, cache)[0] ==
+                  select_range(rows, {first, last}));
+    }
+    EXPECT_LT(counters.storage_read_bytes, stored_bytes * 11 / 10);
+    return count_process_reads() - earlier_count;
+  };
+  EXPECT_LT(count_scan_reads(true), count_scan_reads(false) * 2 / 3);
+}
+
+TEST_F(KeyRangeScanTest, CacheFreesSegmentsThatAreNoLongerScanned) {
+  write_segment(kKeyWords, 32 * kMiB);
+  const auto cache = std::make_shared<BoundaryCache>(kMiB);
+  scan_rows({declare_scan("", SegmentSelection::kOrdered, {.last = {1000}})}, cache);
+  for (const uint64_t scan_id : {1, 2, 2, 3}) {
+    EXPECT_LT(cache->get_budget().get_available_bytes(), kMiB);
+    cache->start_scan(scan_id);
+  }
+  EXPECT_EQ(cache->get_budget().get_available_bytes(), kMiB);
 }
 
 TEST_F(KeyRangeScanTest, LookupsFindEveryRowInFewBlocks) {
