@@ -101,6 +101,8 @@ AdmissionQueue::Entry* AdmissionQueue::find_next_entry() {
   Entry* next = nullptr;
   for (Entry& entry : entries_) {
     if (entry.pool != nullptr || (next != nullptr && get_rank(entry) >= get_rank(*next))) continue;
+    // A window's scan continues where the previous one has ended, from the same BoundaryCache.
+    if (entry.is_window_scan && !entry.is_recovery && has_running_window_scan(entry.batch_id)) continue;
     if (!must_yield_to_recovery(entry)) next = &entry;
   }
   if (next == nullptr || !next->is_scan || next->is_recovery) return next;
@@ -112,9 +114,10 @@ AdmissionQueue::Entry* AdmissionQueue::find_next_entry() {
   return displaced_entry == entries_.end() ? next : &*displaced_entry;
 }
 
-bool AdmissionQueue::has_running_window_scan() const {
-  return std::ranges::any_of(entries_,
-                             [](const Entry& entry) { return entry.is_window_scan && entry.pool != nullptr; });
+bool AdmissionQueue::has_running_window_scan(std::string_view batch_id) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.is_window_scan && entry.pool != nullptr && (batch_id.empty() || entry.batch_id == batch_id);
+  });
 }
 
 bool AdmissionQueue::can_avoid_eviction(const Entry& entry, int64_t resident_bytes, Clock::time_point now) const {

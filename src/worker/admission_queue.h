@@ -41,7 +41,8 @@ class AdmissionQueue {
   void release_part_bytes(int64_t size);
   int64_t get_idle_bytes() const { return main_pool_.free_bytes; }
   // Returns whether a running task's memory includes a BoundaryCache. Otherwise the caches occupy idle memory.
-  bool has_running_window_scan() const;
+  // An empty `batch_id` matches every batch.
+  bool has_running_window_scan(std::string_view batch_id = {}) const;
 
  private:
   struct Pool {

@@ -215,7 +215,8 @@ bool needs_backup(const TaskGraph& graph, const ScanEstimate& estimate, const Sc
 bool should_keep_units(const TaskGraph& graph, const ScanEstimate& estimate, const ScheduledTask& task) {
   return task.get_first_stage().get_definition().function == kWindowScanFunction &&
          graph.get_workers().get_worker(task.worker).get_health() == WorkerHealth::kHealthy &&
-         estimate.estimate_remaining_seconds(task) < kMinWindowDelayFactor * estimate.estimate_share_seconds();
+         (!task.has_started() ||
+          estimate.estimate_remaining_seconds(task) < kMinWindowDelayFactor * estimate.estimate_share_seconds());
 }
 
 }  // namespace
