@@ -93,11 +93,11 @@ def test_an_invalid_filter_fails_only_its_job():
 
 def test_parts_with_ipv6_rows_decide_whether_a_sort_spills():
     def list_spilling_caps(key):
-        plans = {size: read_plan([SORT | {"key": [key]}], "--memory", f"{size}GB") for size in range(32, 66, 2)}
+        plans = {size: read_plan([SORT | {"key": [key]}], "--memory", f"{size}GB") for size in range(16, 66, 2)}
         return {size for size, plan in plans.items() if "second pass on disk" in plan["jobs"][0]["explanation"]}
 
     address_caps = list_spilling_caps("src_addr")
-    assert 32 in address_caps and 64 not in address_caps
+    assert 16 in address_caps and 64 not in address_caps
     assert list_spilling_caps("exporter_id") < address_caps
 
 

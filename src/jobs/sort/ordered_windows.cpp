@@ -29,6 +29,8 @@ constexpr uint64_t kMinLargeWindowTaskBytes = 4 * kGiB;
 constexpr size_t kOpenLargeWindowCount = 6;
 // The most memory that a cache can use for reading ahead, relative to that of the boundary blocks.
 constexpr double kReadAheadCacheFactor = 16;
+// Large windows overlap their reads with the sorting, whereas the parts of a shuffle file wait for its whole scan.
+constexpr double kLargeShuffleSlowdown = 1.25;
 constexpr double kForcedWindowCount = 8;
 
 // The end of a part other than a sort's last.
@@ -115,7 +117,8 @@ bool WindowSizing::is_faster_than_scratch(double shuffle_bytes, double scan_shar
       cluster_);
   const double scratch_bytes = scan_share * stored_bytes_ + 2 * ordered_share_ * shuffle_bytes;
   return window_count * (window_seconds + kWindowSeconds) <
-         estimate_disk_seconds({.disk_bytes = scratch_bytes / worker_count}, cluster_);
+         (has_large_windows_ ? kLargeShuffleSlowdown : 1) *
+             estimate_disk_seconds({.disk_bytes = scratch_bytes / worker_count}, cluster_);
 }
 
 std::vector<std::vector<KeyWindow>> divide_into_windows(std::span<const StorageOrder> orders, double window_bytes) {
