@@ -14,8 +14,10 @@ import pytest
 from support.cluster import are_all_threads_stopped, wait_until
 from support.data import build_table
 from support.exports import MANIFEST_NAME, check_export, store_sort
-from support.minio import ACCESS_KEY, BUCKET, SECRET_KEY, Minio, run_throttling_proxy, set_aws_environment
+from support.minio import Minio, run_throttling_proxy, set_aws_environment
 from test_incremental_sort import JOBS, Nights, count_reused_days
+
+from bench.minio import ACCESS_KEY, BUCKET, SECRET_KEY
 
 SCHEMA = {"key": "u64", "site": "u8"}
 ROW_COUNT = 20_000

@@ -1,33 +1,15 @@
-"""A MinIO server on loopback, and a proxy that injects S3's errors."""
+"""The objects of a MinIO server, and a proxy that injects S3's errors."""
 
 import contextlib
 import http.client
 import http.server
 import itertools
 import os
-import socket
-import subprocess
 import threading
 
 import pyarrow.fs
 
-from support.cluster import wait_until
-
-BUCKET = "lake"
-ACCESS_KEY = "tercet-test"
-SECRET_KEY = "secret-7f3a9c1e5b"
-
-
-def make_aws_environment(address):
-    return {
-        "AWS_ENDPOINT_URL": f"http://{address}",
-        "AWS_ACCESS_KEY_ID": ACCESS_KEY,
-        "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
-        "AWS_REGION": "us-east-1",
-        "AWS_EC2_METADATA_DISABLED": "true",
-        "AWS_CONFIG_FILE": os.devnull,
-        "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
-    }
+from bench.minio import MinioServer, make_aws_environment
 
 
 def set_aws_environment(monkeypatch, address):
@@ -38,46 +20,7 @@ def set_aws_environment(monkeypatch, address):
         monkeypatch.setenv(name, value)
 
 
-class Minio:
-    def __init__(self, directory):
-        self.directory = directory
-        # A bound socket that does not listen reserves the port, also while the server restarts.
-        self.reservation = socket.socket()
-        self.reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self.reservation.bind(("127.0.0.1", 0))
-        self.address = f"127.0.0.1:{self.reservation.getsockname()[1]}"
-
-    def start_server(self):
-        settings = {"ROOT_USER": ACCESS_KEY, "ROOT_PASSWORD": SECRET_KEY, "BROWSER": "off", "UPDATE": "off"}
-        environment = {f"MINIO_{name}": value for name, value in settings.items()}
-        with (self.directory / "minio.log").open("a") as log:
-            self.process = subprocess.Popen(
-                ["minio", "server", "--quiet", "--address", self.address, self.directory / "data"],
-                env=environment | {"PATH": os.environ["PATH"], "HOME": str(self.directory), "GOMAXPROCS": "2"},
-                stdout=log,
-                stderr=log,
-            )
-        wait_until(self.is_ready, "MinIO is ready")
-        self.file_system = pyarrow.fs.S3FileSystem(
-            access_key=ACCESS_KEY,
-            secret_key=SECRET_KEY,
-            region="us-east-1",
-            endpoint_override=f"http://{self.address}",
-            allow_bucket_creation=True,
-            allow_delayed_open=True,
-        )
-        self.file_system.create_dir(BUCKET)
-
-    def is_ready(self):
-        with contextlib.suppress(OSError), contextlib.closing(http.client.HTTPConnection(self.address)) as connection:
-            connection.request("GET", "/minio/health/cluster")
-            return connection.getresponse().status == 200
-        return False
-
-    def kill_server(self):
-        self.process.kill()
-        self.process.wait()
-
+class Minio(MinioServer):
     def list_names(self, url):
         """Return the sorted keys below `url`, relative to it."""
         path = url.removeprefix("s3://")

@@ -2,10 +2,10 @@
 // reader sees and which publication completes without a copy. The objects below the area's prefix are:
 //
 //   id                        Exists while tasks may stage files.
-//   uploads/DIR/_NAME.tmp     Empty. Written before the first upload to DIR/NAME, since MinIO lists uploads only by
-//   key. parts/INDEX               The files and uploads of a staged part. files/TASK_ID-N           Late rows and
-//   merged files, which must be readable before publication. assembly                  The manifest, and the upload of
-//   each file.
+//   uploads/DIR/_NAME.tmp     Empty. Precedes each upload to DIR/NAME, since MinIO lists uploads only by key.
+//   parts/INDEX               The files and uploads of a staged part.
+//   files/TASK_ID-N           Late rows and merged files, which must be readable before publication.
+//   assembly                  The manifest, and the upload of each file.
 #pragma once
 
 #include "client/export/store.h"
@@ -13,7 +13,9 @@
 
 namespace tercet {
 
+// These two are stored; see docs/formats.md.
 struct StagedUploads {
+  static constexpr FeatureVersion kSinceVersion = 6;
   uint32_t index = 0;
   uint32_t report_hash = 0;
   PartFiles files;
@@ -21,6 +23,7 @@ struct StagedUploads {
 };
 
 struct BucketAssembly {
+  static constexpr FeatureVersion kSinceVersion = 6;
   std::string manifest;
   std::map<std::string, ObjectUpload> uploads;  // By URL.
 };

@@ -6,6 +6,7 @@
 #include "catalog/dataset_catalog.h"
 #include "catalog/stored_batch.h"
 #include "catalog/stored_worker.h"
+#include "client/export/bucket_staging.h"
 #include "client/export/directory.h"
 #include "metadata/log_position.h"
 #include "metadata/value_reader.h"
@@ -94,7 +95,7 @@ struct LayoutPrinter {
 TEST(StoredFormatTest, ReleasedLayoutsAreUnchanged) {
   LayoutPrinter printer;
   printer.describe_types<DatasetCatalog, GroupMember, IndexEntry, StoredWorker, BatchSubmission, BatchSummary,
-                         JobRecord, LedgerEntry, LedgerCheckpoint, SummarySet, PartFile>();
+                         JobRecord, LedgerEntry, LedgerCheckpoint, SummarySet, PartFile, StagedUploads, BucketAssembly>();
   printer.lines.insert("CatalogChange " + printer.describe_type<CatalogChange>());
   printer.lines.insert("PartPlacement " + printer.describe_type<PartPlacement>());
   // These are read without a version, so they cannot gain a field.
