@@ -40,6 +40,7 @@ class MinioServer:
 
     def start_server(self) -> None:
         settings = {"ROOT_USER": ACCESS_KEY, "ROOT_PASSWORD": SECRET_KEY, "BROWSER": "off", "UPDATE": "off"}
+        settings["API_ODIRECT"] = "off"  # Not every file system has direct I/O.
         environment = {f"MINIO_{name}": value for name, value in settings.items()}
         environment["GOMAXPROCS"] = str(self.thread_count)
         with (self.directory / "minio.log").open("a") as log:

@@ -2,10 +2,13 @@
 
 import gzip
 import json
+import os
 import shutil
 import signal
+import tempfile
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -14,6 +17,7 @@ import pytest
 from support.cluster import are_all_threads_stopped, wait_until
 from support.data import build_table
 from support.exports import MANIFEST_NAME, check_export, store_sort
+from support.failpoint_gate import FailpointGate
 from support.minio import Minio, run_throttling_proxy, set_aws_environment
 from test_incremental_sort import JOBS, Nights, count_reused_days
 
@@ -32,14 +36,18 @@ def generate_rows(row_count):
 
 @pytest.fixture(scope="module")
 def minio(tmp_path_factory):
-    minio = Minio(tmp_path_factory.mktemp("minio"))
-    with pytest.MonkeyPatch.context() as patch, minio.reservation:
+    # MinIO syncs each object, which on a busy disk triples the tests' time.
+    has_memory = os.access("/dev/shm", os.W_OK) and shutil.disk_usage("/dev/shm").free > 4 << 30
+    parent_directory = "/dev/shm" if has_memory else tmp_path_factory.mktemp("minio")
+    with tempfile.TemporaryDirectory(dir=parent_directory) as directory, pytest.MonkeyPatch.context() as patch:
+        minio = Minio(Path(directory))
         set_aws_environment(patch, minio.address)
         try:
             minio.start_server()
             yield minio
         finally:
             minio.kill_server()
+            minio.reservation.close()
 
 
 def start_export_cluster(start_cluster):
@@ -71,9 +79,17 @@ def read_manifest(minio, url):
     return json.loads(minio.read_object(f"{url}/{MANIFEST_NAME}"))
 
 
+def wait_for_objects(minio, url):
+    """The task of an exporter that has timed out can outlast its export, and then removes its own writes."""
+    expected_names = sorted([MANIFEST_NAME, *(part["file"] for part in read_manifest(minio, url)["parts"])])
+    wait_until(
+        lambda: not minio.list_open_uploads() and minio.list_names(url) == expected_names,
+        f"{url} has only the objects {expected_names}, and no upload is open",
+    )
+
+
 def check_objects(cluster, minio, job, job_report, url):
-    assert minio.list_names(url) == [MANIFEST_NAME, *(part["file"] for part in read_manifest(minio, url)["parts"])]
-    assert minio.list_open_uploads() == []
+    wait_for_objects(minio, url)
     check_export(cluster, job, job_report, minio.download_directory(url, cluster.create_path()))
 
 
@@ -167,7 +183,8 @@ def test_a_repeat_computes_a_committed_part_whose_upload_is_damaged(private_clus
     cluster.set_failpoint("export.after_commit", "once crash")
     command = make_command(cluster, JOB, url)
     cluster.run_command(*command, expected_status=-signal.SIGKILL)
-    next(minio.list_open_uploads()[0].glob("*/part.1.meta")).unlink()  # As after an interrupted completion.
+    part_paths = [path for upload in minio.list_open_uploads() for path in upload.glob("*/part.1.meta")]
+    part_paths[0].unlink()  # As after an interrupted completion.
     run_checked_command(cluster, minio, JOB, url, command)
 
 
@@ -182,6 +199,7 @@ def test_a_lock_excludes_other_exports_until_it_expires(private_cluster, minio, 
     assert count_listed_rows(minio, url) == 0
     assert "another export is writing" in read_error(cluster, *commands[1])
     holder.kill()
+    holder.wait()
     cluster.run_command(*commands[1])
     check_objects(cluster, minio, SMALL_JOB, reports[1], url)
 
@@ -210,6 +228,34 @@ def test_an_export_survives_a_killed_exporter_and_server(private_cluster, minio,
     client.send_signal(signal.SIGCONT)
     minio.start_server()
     check_objects(cluster, minio, JOB, cluster.finish_batch(client)["jobs"][0], f"{url}/sorted")
+
+
+@pytest.mark.parametrize("options", [[], ["--distributed"]])
+def test_an_export_survives_a_killed_leader_and_server_during_its_uploads(private_cluster, minio, url, options):
+    cluster = private_cluster
+    gate = FailpointGate(cluster, "export.before_part")
+    client = cluster.start_command(*make_command(cluster, JOB, url, "--json", *options))
+    gate.wait_for_thread()
+    assert minio.list_open_uploads()
+    minio.kill_server()
+    try:
+        cluster.kill_process("coordinator-0")
+        gate.release_thread()
+        cluster.start_process("coordinator-0")
+    finally:
+        minio.start_server()
+    check_objects(cluster, minio, JOB, cluster.finish_batch(client)["jobs"][0], f"{url}/sorted")
+
+
+def test_duckdb_and_pyarrow_read_the_bucket(cluster, minio):
+    path = f"{BUCKET}/exports/readers"
+    cluster.run_command(*make_command(cluster, JOB | {"partition_by": ["site"]}, f"s3://{path}", "--distributed"))
+    expected_rows = generate_rows(ROW_COUNT).sort_by("key").select(["key", "site"]).to_pylist()
+    table = pyarrow.dataset.dataset(f"{path}/sorted", filesystem=minio.file_system).to_table(columns=["key", "site"])
+    assert table.sort_by("key").to_pylist() == expected_rows
+    with minio.connect_duckdb() as connection:
+        rows = connection.sql(f"select key, site from 's3://{path}/sorted/*/*.parquet' order by key").to_arrow_table()
+    assert rows.to_pylist() == expected_rows
 
 
 def test_a_failed_export_leaves_the_previous_one(private_cluster, minio, url):
@@ -248,8 +294,8 @@ def test_an_incremental_export_keeps_days_by_etag(cluster, minio, url, tmp_path,
     def run_night():
         report = cluster.run_json(*nights.make_command())
         shutil.rmtree(tmp_path / "client", ignore_errors=True)
+        wait_for_objects(minio, f"{url}/net")
         minio.download_directory(url, tmp_path / "client/output")
-        assert minio.list_open_uploads() == []
         return count_reused_days(nights.check_exports(report))["net"]
 
     rows = nights.ingest_days([0, 1, 2])

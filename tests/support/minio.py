@@ -5,11 +5,14 @@ import http.client
 import http.server
 import itertools
 import os
+import sys
 import threading
+from pathlib import Path
 
+import duckdb
 import pyarrow.fs
 
-from bench.minio import MinioServer, make_aws_environment
+from bench.minio import ACCESS_KEY, SECRET_KEY, MinioServer, make_aws_environment
 
 
 def set_aws_environment(monkeypatch, address):
@@ -46,7 +49,18 @@ class Minio(MinioServer):
 
     def list_open_uploads(self):
         """MinIO's API lists uploads only by whole key, so this reads its directory."""
-        return list(self.directory.glob("data/.minio.sys/multipart/*/*"))
+        return [path.parent for path in self.directory.glob("data/.minio.sys/multipart/*/*/xl.meta")]
+
+    def connect_duckdb(self):
+        config = {"autoinstall_known_extensions": False, "allow_unsigned_extensions": True, "threads": 2}
+        connection = duckdb.connect(config=config)
+        (path,) = Path(sys.prefix).glob(f"duckdb/extensions/v{duckdb.__version__}/*/httpfs.duckdb_extension")
+        connection.load_extension(str(path))
+        connection.execute(
+            f"create secret (type s3, key_id '{ACCESS_KEY}', secret '{SECRET_KEY}', endpoint '{self.address}', "
+            "url_style 'path', use_ssl false)"
+        )
+        return connection
 
 
 @contextlib.contextmanager
@@ -67,7 +81,8 @@ def run_throttling_proxy(address):
                     status, headers, content = response.status, dict(response.getheaders()), response.read()
             if phase % 4 == 0:
                 failed_requests.append(self.command)
-                status, headers, content = 503, {}, b"<Error><Code>SlowDown</Code></Error>"
+                code = "SlowDown" if phase else "XMinioServerNotInitialized"
+                status, headers, content = 503, {}, f"<Error><Code>{code}</Code></Error>".encode()
             self.send_response_only(status)
             headers.pop("Transfer-Encoding", None)
             for name, value in ({"Content-Length": len(content)} | headers).items():

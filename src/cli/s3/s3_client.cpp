@@ -35,19 +35,21 @@ using CoreError = Aws::Client::AWSError<Aws::Client::CoreErrors>;
 // S3's limit for one listing or deletion.
 constexpr size_t kMaxKeyCount = 1000;
 
-// Exponential backoff with jitter, for about 30 s.
+// Exponential backoff with jitter, for about two minutes, in which a server can restart.
 class BackoffStrategy final : public Aws::Client::RetryStrategy {
  public:
   bool ShouldRetry(const CoreError& error, long retry_count) const override {
+    // The SDK does not retry an error whose name it does not know, such as that of a MinIO that is starting.
+    const bool is_transient = error.ShouldRetry() || Aws::Http::IsRetryableHttpResponseCode(error.GetResponseCode());
     // An endpoint that has never answered is more likely misconfigured than restarting.
-    return error.ShouldRetry() && retry_count < (has_response_ ? GetMaxAttempts() : 7);
+    return is_transient && retry_count < (has_response_ ? GetMaxAttempts() : 7);
   }
   long CalculateDelayBeforeNextRetry(const CoreError&, long retry_count) const override {
-    const long max_delay_ms = std::min(50L << retry_count, 2000L);
+    const long max_delay_ms = std::min(50L << std::min(retry_count, 6L), 2000L);
     std::random_device device;
     return std::uniform_int_distribution(max_delay_ms / 2, max_delay_ms)(device);
   }
-  long GetMaxAttempts() const override { return 25; }
+  long GetMaxAttempts() const override { return 85; }
   void RequestBookkeeping(const Aws::Client::HttpResponseOutcome& outcome) override {
     if (outcome.IsSuccess() || outcome.GetError().GetResponseCode() != HttpResponseCode::REQUEST_NOT_MADE)
       has_response_ = true;
@@ -77,6 +79,7 @@ Aws::S3::S3ClientConfiguration read_configuration() {
   }
   config.retryStrategy = std::make_shared<BackoffStrategy>();
   config.maxConnections = 256;
+  config.disableExpectHeader = true;  // It costs each write a round trip.
   config.connectTimeoutMs = 3000;
   config.requestTimeoutMs = 15'000;  // Without a transferred byte.
   // TLS or the signed SHA-256 protects a request's body, and many servers lack the SDK's default of trailing checksums.

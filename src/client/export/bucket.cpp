@@ -28,6 +28,10 @@ std::optional<uint64_t> find_object_size(const ObjectListing& objects, const std
   return entry == objects.end() ? std::nullopt : std::optional(entry->second.size);
 }
 
+bool has_assembly(const ObjectListing& objects, const BucketStaging& area) {
+  return objects.contains(area.get_url().filename() / kAssemblyName);
+}
+
 // Returns whether `name` is in the top directory, or in a partition with one of `level_names`. A directory with a
 // manifest is another export.
 bool is_export_entry(const Path& name, const std::set<std::string>& level_names, const ObjectListing& objects) {
@@ -53,12 +57,12 @@ class ExportBucket final : public ExportStore {
     const ObjectListing objects = list_objects();
     DirectoryInventory inventory;
     for (const BucketStaging& area : list_areas(objects)) {
-      const std::optional<BucketAssembly> assembly = area.read_assembly();
+      const std::optional<BucketAssembly> assembly = has_assembly(objects, area) ? area.read_assembly() : std::nullopt;
       if (assembly) record_generation(parse_manifest_text(assembly->manifest), inventory);
       if (area.get_url() == staging_) add_staged_parts(objects, assembly.value_or(BucketAssembly()), inventory);
     }
     add_published_export(
-        read_manifest(), std::bind_front(find_object_size, std::cref(objects)),
+        read_listed_manifest(objects), std::bind_front(find_object_size, std::cref(objects)),
         [&](const std::string& name) { return objects.at(name).etag; }, inventory);
     return inventory;
   }
@@ -130,6 +134,14 @@ class ExportBucket final : public ExportStore {
     return client_.read_object(directory_ / name).value_or(ObjectContent()).bytes;
   }
 
+  // These two spare the request for an object that `objects` lacks.
+  std::string read_listed_text(const ObjectListing& objects, std::string_view name) const {
+    return objects.contains(std::string(name)) ? read_text(name) : "";
+  }
+  Json read_listed_manifest(const ObjectListing& objects) const {
+    return parse_manifest_text(read_listed_text(objects, kExportManifestName));
+  }
+
   ObjectListing list_objects() const {
     const std::string prefix = directory_ / "";
     ObjectListing objects;
@@ -150,7 +162,7 @@ class ExportBucket final : public ExportStore {
   void remove_other_areas(const ObjectListing& objects, bool removes_assemblies) const {
     for (const BucketStaging& area : list_areas(objects)) {
       if (area.get_url() == staging_) continue;
-      if (!removes_assemblies && objects.contains(area.get_url().filename() / kAssemblyName)) continue;
+      if (!removes_assemblies && has_assembly(objects, area)) continue;
       verify_lock();
       area.remove_area();
     }
@@ -202,8 +214,9 @@ class ExportBucket final : public ExportStore {
   // The old parts outlast the old manifest, so `_manifest.json` always lists one whole export.
   void replace_objects(const BucketAssembly& assembly, const ObjectListing& objects) const {
     Json manifest = parse_manifest_text(assembly.manifest);
-    std::set<std::string> level_names = parse_level_names(read_text(kIncompleteMarkerName));
-    level_names.insert({get_level_name(get_first_file(manifest)), get_level_name(get_first_file(read_manifest()))});
+    std::set<std::string> level_names = parse_level_names(read_listed_text(objects, kIncompleteMarkerName));
+    level_names.insert(
+        {get_level_name(get_first_file(manifest)), get_level_name(get_first_file(read_listed_manifest(objects)))});
     std::set<std::string> new_urls;
     bool has_missing_part = false;
     for (const Json& part : manifest.at("parts")) {

@@ -23,13 +23,11 @@ bool is_owned_by(const std::optional<ObjectContent>& lock, const std::string& ow
 }  // namespace
 
 BucketLock::BucketLock(const Path& directory) : url_(directory / kExportLockName), owner_id_(generate_random_id()) {
-  for (std::string first_etag;; std::this_thread::sleep_for(kLeaseRetryInterval)) {
+  for (std::set<std::string> etags;; std::this_thread::sleep_for(kLeaseRetryInterval)) {
     const std::optional<ObjectContent> lock = get_object_client().read_object(url_);
     if (!lock || lock->age >= get_lock_timeout()) {
       if (try_write_lock(lock ? lock->etag : "")) break;
-    } else if (first_etag.empty()) {
-      first_etag = lock->etag;
-    } else if (first_etag != lock->etag) {
+    } else if (etags.insert(lock->etag); etags.size() > 2) {  // One renewal can take effect after its client died.
       throw_export_conflict(directory);
     }
   }

@@ -149,7 +149,8 @@ bool ExportDispatcher::try_submit_task(PartTask& task, const std::vector<PartRep
   if (exporter == nullptr) {
     if (pool_ == nullptr) {
       release_thread_ = {};
-      pool_ = std::make_unique<PartPool>(rpc_client_, get_cpu_count(), kClientMemoryBytes);
+      pool_ = std::make_unique<PartPool>(rpc_client_, get_cpu_count(), kClientMemoryBytes,
+                                         is_object_url(task.target.directory));
     }
     if (running_tasks_.size() >= 4 * pool_->get_thread_count()) return false;
     read = std::make_unique<LocalRead>(task.index, replica->has_slow_link, std::move(stop_token));

@@ -71,20 +71,19 @@ size_t choose_thread_count(size_t cpu_count, size_t memory_bytes) {
   return std::min(2 * cpu_count, (memory_bytes - kProcessOverheadBytes) / kRecordWriterMemoryBytes);
 }
 
-// Each task buffers one upload part of its file, and one of its late rows.
-std::ptrdiff_t choose_upload_count(size_t memory_bytes) {
+// A task mostly waits for the server. It buffers one upload part of its file, and one of its late rows.
+size_t choose_upload_thread_count(size_t cpu_count, size_t memory_bytes) {
   constexpr size_t kOverheadBytes = kProcessOverheadBytes + 32 * kMiB;  // With AWS's libraries.
   constexpr size_t kTaskBytes = kRecordWriterMemoryBytes + 2 * kUploadPartBytes;
-  return static_cast<std::ptrdiff_t>((std::max(memory_bytes, kOverheadBytes + kTaskBytes) - kOverheadBytes) /
-                                     kTaskBytes);
+  return std::min(4 * choose_thread_count(cpu_count, memory_bytes),
+                  (std::max(memory_bytes, kOverheadBytes + kTaskBytes) - kOverheadBytes) / kTaskBytes);
 }
 
 }  // namespace
 
-PartPool::PartPool(RpcClient& rpc_client, size_t cpu_count, size_t memory_bytes)
+PartPool::PartPool(RpcClient& rpc_client, size_t cpu_count, size_t memory_bytes, bool has_uploads)
     : rpc_client_(rpc_client),
-      thread_count_(choose_thread_count(cpu_count, memory_bytes)),
-      upload_slots_(choose_upload_count(memory_bytes)),
+      thread_count_((has_uploads ? choose_upload_thread_count : choose_thread_count)(cpu_count, memory_bytes)),
       threads_(0, thread_count_) {
   set_page_pool_limit(memory_bytes - kProcessOverheadBytes);
 }
@@ -95,8 +94,6 @@ void PartPool::submit_task(PartTask task, std::stop_token stop_token, OutcomeHan
         set_writer_priority();
         PartOutcome outcome{.task_id = task.task_id, .status = PartStatus::kStaged};
         bool is_fetching = true;
-        const bool is_upload = is_object_url(task.target.directory);
-        if (is_upload) upload_slots_.acquire();
         std::unique_ptr<PartStager> stager;
         try {
           if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the export was cancelled");
@@ -114,10 +111,6 @@ void PartPool::submit_task(PartTask task, std::stop_token stop_token, OutcomeHan
                                                                                     : PartStatus::kOutputFailed;
           outcome.error_message = exception.what();
           if (stager) stager->discard_files();
-        }
-        if (is_upload) {
-          get_cached_writer().reset();  // Another thread may take the slot.
-          upload_slots_.release();
         }
         handle_outcome(std::move(outcome));
       });

@@ -1,8 +1,6 @@
 // Fetches parts from workers and encodes them into a staging directory.
 #pragma once
 
-#include <semaphore>
-
 #include "client/export/merge_task.h"
 #include "protocol/export_reuse.h"
 #include "protocol/part.h"
@@ -51,7 +49,7 @@ using OutcomeHandler = std::function<void(PartOutcome)>;
 class PartPool {
  public:
   // Uses at most `memory_bytes`, including the process's fixed overhead.
-  PartPool(RpcClient& rpc_client, size_t cpu_count, size_t memory_bytes);
+  PartPool(RpcClient& rpc_client, size_t cpu_count, size_t memory_bytes, bool has_uploads = false);
 
   size_t get_thread_count() const { return thread_count_; }
   // The staging directory must exist.
@@ -60,7 +58,6 @@ class PartPool {
  private:
   RpcClient& rpc_client_;
   size_t thread_count_;
-  std::counting_semaphore<> upload_slots_;  // A task that writes to a bucket needs more memory.
   ThreadPool threads_;
 };
 
