@@ -13,6 +13,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from typing import TypeVar
 
 import pyarrow.fs
 
@@ -24,6 +25,7 @@ from bench.processes import AVAILABLE_CORES, read_cpu_seconds, use_cores
 from bench.runners import read_child_cpu_seconds
 
 MANIFEST_PATH = Path(__file__).with_name("manifests") / "nightly.json"
+Result = TypeVar("Result")
 
 
 class ExportBenchmark:
@@ -32,7 +34,7 @@ class ExportBenchmark:
         self.pids = [process["pid"] for process in cluster.list_processes()]
         self.seconds: dict[str, list[float]] = {}
 
-    def time_call[Result](self, label: str, function: Callable[[], Result]) -> Result:
+    def time_call(self, label: str, function: Callable[[], Result]) -> Result:
         def read_clocks() -> list[float]:
             sender_seconds = time.process_time() + read_child_cpu_seconds() + read_cpu_seconds(self.pids)
             return [time.monotonic(), sender_seconds, read_cpu_seconds([self.server.process.pid])]
