@@ -125,6 +125,24 @@ def test_an_export_replaces_the_previous_one(cluster, minio, url, options):
         assert SECRET_KEY.encode() not in path.read_bytes(), path
 
 
+def test_an_exporter_has_several_roots(start_cluster, minio, tmp_path):
+    roots = [f"s3://{BUCKET}/first", tmp_path / "root", f"s3://{BUCKET}/second/"]
+    cluster = start_cluster(2, options=[f"--export-root={root}" for root in roots])
+    cluster.ingest_table("events", generate_rows(100), SCHEMA)
+    report = store_sort(cluster, JOB)
+    command = ["export", report["job_id"], "--distributed", "--output"]
+    for root in roots:
+        cluster.run_command(*command, output := f"{str(root).rstrip('/')}/sorted")
+        if root == roots[1]:
+            check_export(cluster, JOB, report, Path(output))
+        else:
+            check_objects(cluster, minio, JOB, report, output)
+    for output in [f"s3://{BUCKET}/first-2", tmp_path / "root-2"]:
+        assert "outside the export root" in read_error(cluster, *command, output)
+    options = ["--export-root", tmp_path / "a", "--export-root", tmp_path / "b"]
+    assert "only one directory" in read_error(cluster, "cluster", "up", *options)
+
+
 def test_an_export_keeps_other_objects(cluster, minio, url):
     names = ["sorted/notes.txt", "sorted/old/part-000000.parquet", "sorted-2/part-000000.parquet"]
     for name in names:

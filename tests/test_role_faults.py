@@ -5,7 +5,6 @@ import time
 from support.clocks import restart_with_adjustable_clock
 from support.cluster import wait_until
 from support.failpoint_gate import FailpointGate
-from support.minio import BUCKET
 from support.roles import call_http, create_role_client, list_audit_events, read_error_code, try_call_rpc
 from support.storage import (
     assert_dataset_equals,
@@ -19,6 +18,8 @@ from support.storage import (
 )
 from test_catalog_recovery import back_up_processes, roll_back_processes
 from test_object_storage import minio  # noqa: F401
+
+from bench.minio import BUCKET
 
 
 def test_an_upload_an_export_and_a_revocation_survive_a_failover(start_cluster, tmp_path):

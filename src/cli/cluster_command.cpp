@@ -195,9 +195,13 @@ void add_provisioning_options(CLI::App& command, ProvisioningOptions& options, c
   add_size_option("--memory", options.memory_bytes, format_text("Each worker's memory cap ({})", default_memory));
   command.add_option("--threads", options.thread_count, "Each worker's task threads, within what its cap supports");
   command
-      .add_option_function<std::string>(
-          "--export-root", [&options](const std::string& path) { options.export_root = get_absolute_location(path); },
-          "Directory under which each machine's exporter writes, for `export --distributed`")
+      .add_option_function<std::vector<std::string>>(
+          "--export-root",
+          [&options](const std::vector<std::string>& paths) {
+            for (const std::string& path : paths) options.export_roots.push_back(get_absolute_location(path));
+          },
+          "Where each machine's exporter writes, for `export --distributed`; repeat it for further prefixes")
+      ->allow_extra_args(false)
       ->type_name("DIR|s3://BUCKET/PREFIX");
   command.add_option("--coordinators", options.coordinator_count, "1 or 3 coordinators, with as many etcd members");
   add_size_option("--coordinator-memory", options.coordinator_memory_bytes,

@@ -13,7 +13,7 @@
 namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessEntry, id, role, index, machine, rack, address, http_address, peer_address,
-                                   memory_bytes, thread_count, data_directory, disks)
+                                   memory_bytes, thread_count, data_directory, disks, export_prefixes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeclaredRates, link_bytes_per_second, disk_bytes_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_id, home_directory, home_directory_id,
                                    previous_home_directories, source_cluster_id, requested_thread_count, is_local, host,

@@ -28,9 +28,10 @@ struct ProcessEntry {
   std::string http_address;  // A coordinator's API, a worker's metrics or etcd's client listener.
   std::string peer_address;  // etcd's peer listener.
   uint64_t memory_bytes = 0;
-  uint32_t thread_count = 1;       // 0 for an equal share of the host's cores.
-  std::string data_directory;      // Absolute, or relative to the cluster directory.
-  std::vector<std::string> disks;  // Likewise. A worker without any uses `data_directory`.
+  uint32_t thread_count = 1;                 // 0 for an equal share of the host's cores.
+  std::string data_directory;                // Absolute, or relative to the cluster directory.
+  std::vector<std::string> disks;            // Likewise. A worker without any uses `data_directory`.
+  std::vector<std::string> export_prefixes;  // An exporter's roots in buckets, besides `data_directory`.
 };
 
 struct ClusterLayout {

@@ -86,6 +86,13 @@ void set_worker_threads(ClusterLayout& layout, size_t thread_count) {
   }
 }
 
+void set_export_roots(ProcessEntry& exporter, std::vector<std::string> roots) {
+  const auto prefixes = std::ranges::stable_partition(roots, std::not_fn(is_object_url));
+  check_input(roots.size() - prefixes.size() <= 1, "--export-root takes only one directory; name their common parent");
+  exporter.data_directory = roots[0];
+  exporter.export_prefixes.assign(roots.begin() + 1, roots.end());
+}
+
 }  // namespace
 
 File lock_cluster_directory(const Path& directory) {
@@ -158,7 +165,7 @@ void apply_process_options(ClusterLayout& layout, const ProvisioningOptions& opt
     if (process.role == kCoordinatorRole) {
       process.memory_bytes = options.coordinator_memory_bytes.value_or(process.memory_bytes);
     } else if (process.role == kExporterRole) {
-      process.data_directory = options.export_root.value_or(process.data_directory);
+      if (!options.export_roots.empty()) set_export_roots(process, options.export_roots);
     } else if (process.role == kWorkerRole) {
       // A new worker takes the cap of the one before it.
       if (process.memory_bytes != 0) default_worker_bytes = process.memory_bytes;
@@ -174,14 +181,15 @@ void apply_process_options(ClusterLayout& layout, const ProvisioningOptions& opt
 
 void add_missing_exporters(ClusterLayout& layout, const std::function<void(ProcessEntry&)>& assign_addresses) {
   std::set machines(std::from_range, layout.list_role(kWorkerRole) | std::views::transform(&ProcessEntry::machine));
-  std::string export_root = "export";
+  ProcessEntry last_exporter{.data_directory = "export"};
   for (const ProcessEntry& exporter : layout.list_role(kExporterRole)) {
     machines.erase(exporter.machine);
-    export_root = exporter.data_directory;
+    last_exporter = exporter;
   }
   for (const std::string& machine : machines) {
     ProcessEntry& exporter = layout.add_process(kExporterRole, machine);
-    exporter.data_directory = export_root;
+    exporter.data_directory = last_exporter.data_directory;
+    exporter.export_prefixes = last_exporter.export_prefixes;
     exporter.thread_count = layout.is_local ? 1 : 0;
     assign_addresses(exporter);
   }
@@ -199,7 +207,7 @@ ClusterLayout provision_local_cluster(const Path& directory, const ProvisioningO
   for (size_t count = previous_count; count < worker_count; ++count) {
     assign_loopback_addresses(layout.add_process(kWorkerRole, ""));
   }
-  if (options.export_root || layout.count_role(kExporterRole) > 0) {
+  if (!options.export_roots.empty() || layout.count_role(kExporterRole) > 0) {
     add_missing_exporters(layout, assign_loopback_addresses);
   }
   assign_local_racks(layout, options.rack_count);

@@ -25,8 +25,8 @@ struct ProvisioningOptions {
   std::optional<uint64_t> link_bytes_per_second;
   std::optional<uint64_t> disk_bytes_per_second;
   std::optional<bool> is_tls;
-  std::optional<std::string> export_root;  // The directory under which the exporter processes write.
-  bool is_moved = false;                   // The user confirms that the directory's original no longer exists.
+  std::vector<std::string> export_roots;  // Absolute paths or URLs. Unless empty, they replace the exporters'.
+  bool is_moved = false;                  // The user confirms that the directory's original no longer exists.
 
   bool operator==(const ProvisioningOptions&) const = default;
 };

@@ -34,7 +34,7 @@ Json migrate_layout(Json document) {
                                  {"disk_bytes_per_second", rates.disk_bytes_per_second}});
   for (Json& process : document.at("processes")) {
     process.emplace("rack", "");
-    process.emplace("disks", Json::array());
+    for (const char* name : {"disks", "export_prefixes"}) process.emplace(name, Json::array());
   }
   const std::vector<Json> coordinators = list_processes(document, "coordinator");
   document.emplace("cluster_id",

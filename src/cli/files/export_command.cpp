@@ -48,7 +48,7 @@ void add_export_commands(CLI::App& app, CommandContext& context) {
   const auto config_path = std::make_shared<Path>();
   command = app.add_subcommand("exporter", "Serve one machine's share of distributed exports");
   command->add_option("config", *config_path, "The process's configuration file")->required();
-  command->callback([config_path] { run_exporter(read_process_config(*config_path)); });
+  command->callback([config_path] { run_exporter(*config_path); });
 }
 
 const CommandRegistration kRegistration(60, add_export_commands);

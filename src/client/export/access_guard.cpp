@@ -25,7 +25,8 @@ void ExportAccessGuard::check_manifest(const Caller& caller, const Json& manifes
 }
 
 void ExportAccessGuard::check_directory(const Caller& caller, const ExportTarget& target) {
-  const Path relative_path = Path(target.directory).lexically_relative(root_);
+  const Path& root = roots_.get_root(target.directory);
+  const Path relative_path = Path(target.directory).lexically_relative(root);
   if (std::ranges::any_of(relative_path, is_temporary_name))
     access_.deny_request(caller, kAction, target.directory, "the directory is among an export's temporary files");
   // A subdirectory of an export may be one of its partitions.
@@ -33,10 +34,10 @@ void ExportAccessGuard::check_directory(const Caller& caller, const ExportTarget
   while (true) {
     const Json manifest = open_export_store(ancestor)->read_manifest();
     check_manifest(caller, manifest, ancestor.directory);
-    if (!manifest.is_null() || (Path(ancestor.directory) / "").native().size() <= (root_ / "").native().size()) break;
+    if (!manifest.is_null() || (Path(ancestor.directory) / "").native().size() <= (root / "").native().size()) break;
     ancestor.directory = Path(ancestor.directory).parent_path();
   }
-  if (is_object_url(root_)) return;
+  if (is_object_url(root)) return;
   // An assembly may be committed, and so be the only copy of an export.
   for (const Path& assembly : list_assemblies(target.directory))
     check_manifest(caller, read_manifest_in(assembly), target.directory);

@@ -6,7 +6,6 @@
 #include <csignal>
 
 #include "base/directory.h"
-#include "base/file_system_id.h"
 #include "base/hash.h"
 #include "base/object_url.h"
 #include "base/parallel.h"
@@ -35,12 +34,11 @@ DirectoryInventory check_bucket_access(const ExportDirectoryRequest& request) {
 
 class ExportService {
  public:
-  explicit ExportService(const ProcessConfig& config)
-      : root_(is_object_url(config.data_directory) ? config.data_directory
-                                                   : std::filesystem::canonical(config.data_directory)),
+  ExportService(const ProcessConfig& config, std::vector<Path> roots)
+      : roots_(std::move(roots)),
         access_(std::make_shared<AccessControl>(config)),
         rpc_client_(config.credentials, kMiB),
-        pool_(rpc_client_, config.thread_count, get_memory_bytes(config)),
+        pool_(rpc_client_, config.thread_count, get_memory_bytes(config), roots_.has_bucket()),
         server_(config.address, config.credentials,
                 {.blocking_thread_count = 8,
                  .memory_bytes = get_memory_bytes(config) / 4,
@@ -62,16 +60,16 @@ class ExportService {
                                             });
     server_.add_handler<ReadLateRowsRequest>(HandlerKind::kBlocking,
                                              [this](auto request, ByteSpan, Responder responder) {
-                                               confine_target(request.target);
+                                               roots_.confine_target(request.target);
                                                guard_.check_request(responder.get_caller(), request);
                                                responder.send_response(read_late_rows(request));
                                              });
     server_.add_handler<ExportDirectoryRequest>(
         HandlerKind::kBlocking, [this](auto request, ByteSpan, Responder responder) {
-          confine_target(request.target);
+          roots_.confine_target(request.target);
           guard_.check_request(responder.get_caller(), request);
           const auto mutex = get_directory_mutex(request.target.directory);
-          if (is_object_url(root_)) return responder.send_response(check_bucket_access(request));
+          if (is_object_url(request.target.directory)) return responder.send_response(check_bucket_access(request));
           const auto directory_lock = update_lease(request.target, request.action);
           const std::lock_guard lock(*mutex);
           responder.send_response(apply_directory_action(request));
@@ -85,22 +83,6 @@ class ExportService {
     std::optional<PartOutcome> outcome;
     Clock::time_point end_time;
   };
-
-  // Resolves symbolic links in the target's directory, and throws kInvalidInput if it leaves the export root.
-  void confine_target(ExportTarget& target) const {
-    if (is_object_url(root_)) {
-      const Path url = Path(target.directory) / "";
-      return check_input(url.native().starts_with((root_ / "").native()) && !std::ranges::contains(url, Path("..")),
-                         "output directory {} is outside the export root {}", target.directory, root_.string());
-    }
-    // The first call resolves no link after a missing component, but removes "missing/..".
-    Path directory = std::filesystem::weakly_canonical(std::filesystem::weakly_canonical(target.directory));
-    if (!directory.has_filename()) directory = directory.parent_path();
-    check_input(Path(target.directory).is_absolute() && std::ranges::mismatch(root_, directory).in1 == root_.end(),
-                "output directory {} is outside the export root {}", target.directory, root_.string());
-    target.directory = directory;
-    target.is_export_root = directory / "" == root_ / "";
-  }
 
   ExportLeaseTable::LockPointer update_lease(const ExportTarget& target, DirectoryAction action) {
     if (action == DirectoryAction::kLock) return leases_.acquire_lease(target.directory, target.owner_id);
@@ -126,10 +108,10 @@ class ExportService {
     const uint64_t task_id = task.task_id;
     if (const std::lock_guard lock(mutex_); !tasks_.try_emplace(task_id).second) return;
     try {
-      confine_target(task.target);
+      roots_.confine_target(task.target);
       guard_.check_task(caller, task);
       std::string directory_id = task.target.directory;
-      if (!is_object_url(root_)) {
+      if (!is_object_url(task.target.directory)) {
         leases_.verify_lease(task.target.directory, task.target.owner_id);
         directory_id = open_export_store(task.target)->prepare_staging();
       }
@@ -170,8 +152,8 @@ class ExportService {
     return outcomes;
   }
 
-  Path root_;
-  uint64_t file_system_id_ = is_object_url(root_) ? 0 : read_file_system_id(root_);
+  ExportRoots roots_;
+  uint64_t file_system_id_ = roots_.read_root_file_system_id();
   ExportLeaseTable leases_;
   std::jthread expiry_thread_{[this](const std::stop_token& token) {
     while (sleep_unless_stopped(kLeaseRetryInterval, token)) leases_.release_expired_locks();
@@ -182,7 +164,7 @@ class ExportService {
   std::map<uint64_t, TaskState> tasks_;
   std::stop_source stop_source_;
   std::shared_ptr<AccessControl> access_;
-  ExportAccessGuard guard_{*access_, root_};
+  ExportAccessGuard guard_{*access_, roots_};
   RpcClient rpc_client_;
   PartPool pool_;
   RpcServer server_;
@@ -220,7 +202,8 @@ DirectoryInventory apply_directory_action(const ExportDirectoryRequest& request)
   return {};
 }
 
-void run_exporter(const ProcessConfig& config) {
+void run_exporter(const Path& config_path) {
+  const ProcessConfig config = read_process_config(config_path);
   check_input(config.role == "exporter", "the configuration has role \"{}\"; expected \"exporter\"", config.role);
   if (config.memory_bytes > 0) limit_process_memory(config.memory_bytes);
   if (const std::string host = get_address_host(config.address); host.starts_with("127.")) set_source_host(host);
@@ -230,7 +213,10 @@ void run_exporter(const ProcessConfig& config) {
   sigaddset(&signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   if (!is_object_url(config.data_directory)) create_directories_durably(config.data_directory);
-  const ExportService service(config);
+  std::vector<Path> roots = {config.data_directory};
+  roots.append_range(
+      parse_json(read_file(config_path), config_path.native()).value("export_prefixes", std::vector<std::string>()));
+  const ExportService service(config, std::move(roots));
   spdlog::info("started address={} export_root={:?}", config.address, config.data_directory.string());
   int signal_number = 0;
   sigwait(&signals, &signal_number);

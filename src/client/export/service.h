@@ -49,7 +49,7 @@ struct ExportDirectoryRequest {
 
 DirectoryInventory apply_directory_action(const ExportDirectoryRequest& request);
 
-// Serves exports into directories under `config.data_directory` until SIGTERM or SIGINT.
-void run_exporter(const ProcessConfig& config);
+// Serves exports below the configuration's `data_directory` and `export_prefixes` until SIGTERM or SIGINT.
+void run_exporter(const Path& config_path);
 
 }  // namespace tercet

@@ -94,8 +94,9 @@ struct LayoutPrinter {
 
 TEST(StoredFormatTest, ReleasedLayoutsAreUnchanged) {
   LayoutPrinter printer;
-  printer.describe_types<DatasetCatalog, GroupMember, IndexEntry, StoredWorker, BatchSubmission, BatchSummary,
-                         JobRecord, LedgerEntry, LedgerCheckpoint, SummarySet, PartFile, StagedUploads, BucketAssembly>();
+  printer
+      .describe_types<DatasetCatalog, GroupMember, IndexEntry, StoredWorker, BatchSubmission, BatchSummary, JobRecord,
+                      LedgerEntry, LedgerCheckpoint, SummarySet, PartFile, StagedUploads, BucketAssembly>();
   printer.lines.insert("CatalogChange " + printer.describe_type<CatalogChange>());
   printer.lines.insert("PartPlacement " + printer.describe_type<PartPlacement>());
   // These are read without a version, so they cannot gain a field.
