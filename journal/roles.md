@@ -31,3 +31,16 @@ A capability names one part, not one job, because a worker does not know which j
 A second authority for clients would have to be copied to every host of an existing cluster, followed by a restart. A private extended key usage
 would make browsers hide the certificate. A role's certificate instead has the critical extension `nsCertType`, which OpenSSL and NSS implement and Go does not,
 so RFC 5280 obliges etcd to refuse it. `tests/test_permissions.py` checks both etcd ports, and so fails if a later etcd accepts it. Without TLS, a role has no certificate.
+
+## Cost
+
+The 400 nightly jobs ran with `--output` on 2 million flows and 4 workers without TLS, alternately with the cluster's token and a `read` token on one build.
+The oracle checked every run. The host was overloaded, so the wall times say little.
+
+| Median (range) of 40 pairs | Cluster's token | `read` token | Geometric mean of the ratios, with two standard errors |
+| --- | --- | --- | --- |
+| CPU seconds of all processes | 6.92 (5.81 to 11.54) | 6.92 (5.54 to 10.29) | 0.98 ± 0.04 |
+| Wall seconds | 3.30 (1.89 to 7.57) | 3.59 (1.79 to 9.18) | 1.00 ± 0.09 |
+
+An earlier series of 8 pairs gave CPU medians of 6.45 and 6.63 s, which was too few to resolve 2%. A worker without TLS loads OpenSSL at its first role token,
+which adds 0.5 MiB toward its cap and 4.7 MiB of resident memory, mostly shared. A revocation reached two workers and a supervisor in 1.1 s.
