@@ -1,6 +1,8 @@
 // An encoded array is a tree of forms; docs/formats.md has the layout and journal/word-codec.md the measurements.
 #include "record/codec.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/error.h"
 #include "record/codec_forms.h"
 
@@ -224,15 +226,19 @@ const uint8_t* consume_bytes(ByteSpan& input, size_t size) {
   return std::exchange(input, input.subspan(size)).data();
 }
 
-size_t count_set_bits(const uint8_t* bitmap, size_t count) {
+size_t count_preceding_bits(const uint8_t* bitmap, size_t count) {
   size_t total = 0;
   for (size_t index = 0; index < count; index += 64) {
     Word bits;
     std::memcpy(&bits, bitmap + index / 8, sizeof(bits));
     total += std::popcount(count - index < 64 ? bits << (64 - (count - index)) : bits);
   }
-  if (count % 8 != 0 && bitmap[count / 8] >> count % 8 != 0) throw_malformed("a bitmap has bits past its end");
   return total;
+}
+
+size_t count_set_bits(const uint8_t* bitmap, size_t count) {
+  if (count % 8 != 0 && bitmap[count / 8] >> count % 8 != 0) throw_malformed("a bitmap has bits past its end");
+  return count_preceding_bits(bitmap, count);
 }
 
 // Returns the bits of the vector at `index`, given those of its octet.
@@ -438,6 +444,62 @@ void decode_array(ByteSpan& input, size_t count, Form max_form, Word* output, si
   expand_runs(bitmap, output + count - set_count, count, output);
 }
 
+// The slots of one array. Each holds an index into it, which select_from_array replaces by the value at that index.
+using Slots = boost::container::static_vector<Word*, kMaxSparseWordCount>;
+
+HWY_NOINLINE void select_by_decoding(ByteSpan& input, size_t count, Form max_form, const Slots& slots, size_t depth) {
+  alignas(64) Scratch values;
+  decode_array(input, count, max_form, values.data(), depth);
+  for (Word* slot : slots) *slot = values[*slot];
+}
+
+void select_from_array(ByteSpan& input, size_t count, Form max_form, const Slots& slots, size_t depth = 0) {
+  if (count == 0) return;
+  if (depth > kMaxFormDepth) throw_malformed("the forms are nested too deeply");
+  ByteSpan body = input;
+  const Header header = read_header(body, max_form);
+  if (header.form == kDelta && !slots.empty()) return select_by_decoding(input, count, max_form, slots, depth);
+  input = body;
+  const auto max_second_form = static_cast<Form>(max_form - 1);
+  if (header.form == kPacked) {
+    const uint8_t* bytes = consume_bytes(input, get_packed_size(count, header.width));
+    for (Word* slot : slots) {
+      Word bits;
+      std::memcpy(&bits, bytes + *slot * header.width / 8, sizeof(bits));
+      if (header.width < 64) bits = bits >> *slot * header.width % 8 & ((Word{1} << header.width) - 1);
+      *slot = header.base + bits;
+    }
+    return;
+  }
+  if (header.form == kDelta || header.form == kDictionary) {
+    select_from_array(input, count, max_form, slots, depth + 1);
+    if (header.form == kDelta) return;
+    if (header.base == 0 || header.base > count) throw_malformed("invalid dictionary size");
+    for (const Word* slot : slots) {
+      if (*slot >= header.base) throw_malformed("an index exceeds its dictionary");
+    }
+    return select_from_array(input, header.base, max_second_form, slots);
+  }
+  const uint8_t* bitmap = consume_bytes(input, get_packed_size(count, 1));
+  const size_t set_count = count_set_bits(bitmap, count);
+  if (header.form == kRepeat) {
+    if ((bitmap[0] & 1) == 0) throw_malformed("the first value starts no run");
+    for (Word* slot : slots) *slot = count_preceding_bits(bitmap, *slot + 1) - 1;
+    return select_from_array(input, set_count, max_form, slots, depth + 1);
+  }
+  std::array<Slots, 2> child_slots;
+  for (Word* slot : slots) {
+    const size_t bit = bitmap[*slot / 8] >> *slot % 8 & 1;
+    const size_t preceding_count = count_preceding_bits(bitmap, *slot);
+    *slot = bit != 0 ? preceding_count : *slot - preceding_count;
+    child_slots[bit].push_back(slot);
+  }
+  const bool is_patched = header.form == kPatched;
+  select_from_array(input, count - set_count, is_patched ? kPacked : max_form, child_slots[0],
+                    is_patched ? 0 : depth + 1);
+  select_from_array(input, set_count, is_patched ? kPacked : max_second_form, child_slots[1]);
+}
+
 void widen_by_array(ByteSpan& input, size_t count, Form max_form, WordBounds& bounds) {
   if (count == 0) return;
   const Header header = read_header(input, max_form);
@@ -472,6 +534,14 @@ size_t encode_root(std::span<const Word> words, uint8_t* output, WordBounds& bou
 size_t decode_root(ByteSpan input, size_t count, Word* output) {
   ByteSpan remainder = input;
   decode_array(remainder, count, kDictionary, output);
+  return input.size() - remainder.size();
+}
+
+size_t select_from_root(ByteSpan input, size_t count, std::span<const uint16_t> indexes, Word* output) {
+  Slots slots;
+  for (const uint16_t index : indexes) *slots.emplace_back(output++) = index;
+  ByteSpan remainder = input;
+  select_from_array(remainder, count, kDictionary, slots);
   return input.size() - remainder.size();
 }
 
@@ -510,6 +580,7 @@ namespace tercet {
 
 HWY_EXPORT(encode_root);
 HWY_EXPORT(decode_root);
+HWY_EXPORT(select_from_root);
 HWY_EXPORT(widen_by_root);
 HWY_EXPORT(find_span_bounds);
 HWY_EXPORT(count_zeros);
@@ -549,6 +620,11 @@ size_t encode_words(std::span<const Word> words, uint8_t* output) {
 size_t decode_words(ByteSpan input, size_t count, Word* output) {
   if (count > kMaxBlockRowCount) throw_error(ErrorCode::kCorrupt, "cannot decode {} words at once", count);
   return HWY_DYNAMIC_DISPATCH(decode_root)(input, count, output);
+}
+
+size_t decode_sparse_words(ByteSpan input, size_t count, std::span<const uint16_t> indexes, Word* output) {
+  if (count > kMaxBlockRowCount) throw_error(ErrorCode::kCorrupt, "cannot decode {} words at once", count);
+  return HWY_DYNAMIC_DISPATCH(select_from_root)(input, count, indexes, output);
 }
 
 size_t widen_bounds(ByteSpan input, size_t count, WordBounds& bounds) {

@@ -18,6 +18,11 @@ size_t encode_words(std::span<const Word> words, uint8_t* output, WordBounds& bo
 // kArrayPaddingBytes past `input` and write as many past `output + count`. Throws kCorrupt on malformed input.
 size_t decode_words(ByteSpan input, size_t count, Word* output);
 
+// Up to this many words are faster to decode one by one than their whole array.
+inline constexpr size_t kMaxSparseWordCount = 16;
+// Like decode_words, but writes only the words at `indexes`, which are at most kMaxSparseWordCount.
+size_t decode_sparse_words(ByteSpan input, size_t count, std::span<const uint16_t> indexes, Word* output);
+
 // Widens `bounds` to hold the `count` words at the start of `input`, from their headers alone, so not tightly.
 // Otherwise like decode_words.
 size_t widen_bounds(ByteSpan input, size_t count, WordBounds& bounds);

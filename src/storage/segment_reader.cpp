@@ -143,15 +143,21 @@ class StoredBlock final : public BlockView {
 
   const uint8_t* read_deferred_word(const WordEntry& entry) {
     const ScanFile& file = window_.segment->file;
+    uint8_t* const encoded = get_optional_buffer(deferred_bytes_, get_max_encoded_size(kMaxBlockRowCount));
+    const uint64_t word_offset = window_.frame_offset + entry.offset;
+    if (!are_deferred_words_requested_ && file.count_uncached_bytes({word_offset, word_offset + entry.size}) == 0) {
+      file.read_at(word_offset, {encoded, entry.size});
+      return encoded;
+    }
     const uint64_t earlier_read_bytes = get_thread_device_read_bytes();
     if (!std::exchange(are_deferred_words_requested_, true)) {
       for (const auto& [other_entry, buffer_offset] : get_stored_words().first(window_.segment->header.word_count)) {
         const uint64_t offset = window_.frame_offset + other_entry.offset;
-        if (buffer_offset == SegmentWindow::kDeferredOffset) file.prefetch_range({offset, offset + other_entry.size});
+        if (buffer_offset == SegmentWindow::kDeferredOffset && other_entry.bounds.minimum != other_entry.bounds.maximum)
+          file.prefetch_range({offset, offset + other_entry.size});
       }
     }
-    uint8_t* const encoded = get_optional_buffer(deferred_bytes_, get_max_encoded_size(kMaxBlockRowCount));
-    file.read_at(window_.frame_offset + entry.offset, {encoded, entry.size});
+    file.read_at(word_offset, {encoded, entry.size});
     plan_.counters.storage_read_bytes += get_thread_device_read_bytes() - earlier_read_bytes;
     return encoded;
   }
@@ -159,15 +165,25 @@ class StoredBlock final : public BlockView {
   void decode_stored_word(size_t word, Word* output) {
     const auto& [entry, buffer_offset] = get_stored_word(word);
     check_invariant(buffer_offset != SegmentWindow::kUnusedOffset, "the scan did not declare word {}", word);
+    if (buffer_offset == SegmentWindow::kDeferredOffset && entry.bounds.minimum == entry.bounds.maximum) {
+      std::fill_n(output, get_row_count(), entry.bounds.minimum);
+      return;
+    }
     Word* const words = position_.row_count > block_.get_capacity() ? get_optional_buffer(unsliced_words_) : output;
     try {
       const bool is_deferred = buffer_offset == SegmentWindow::kDeferredOffset;
-      verify_and_decode_word(entry, is_deferred ? read_deferred_word(entry) : window_.buffer.data() + buffer_offset,
-                             position_.row_count, words);
+      const uint8_t* encoded = is_deferred ? read_deferred_word(entry) : window_.buffer.data() + buffer_offset;
+      if (words == output && kept_rows_ && kept_rows_->size() <= kMaxSparseWordCount) {
+        verify_word(entry, encoded);
+        decode_sparse_words({encoded, entry.size}, position_.row_count, *kept_rows_, output);
+        return;
+      }
+      verify_and_decode_word(entry, encoded, position_.row_count, words);
     } catch (const Error& error) {
       throw SegmentError(error, static_cast<const ScanSegment&>(*window_.segment));
     }
     if (words != output) std::copy_n(words + slice_begin_, get_slice_row_count(), output);
+    if (kept_rows_) gather_words(output, *kept_rows_, output);
   }
 
   void decode_word(size_t word) {
@@ -176,7 +192,6 @@ class StoredBlock final : public BlockView {
       std::fill_n(words, get_row_count(), *value);
     } else {
       decode_stored_word(word, words);
-      if (kept_rows_) gather_words(words, *kept_rows_, words);
     }
     is_decoded_[word] = 1;
   }

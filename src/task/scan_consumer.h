@@ -24,6 +24,15 @@ struct ScanDeclaration {
   // For a BoundaryCache from each range to the next. The stage's memory includes it, but the task does not allocate it.
   uint64_t boundary_cache_bytes = 0;
   bool needs_ingest_sequences = false;  // Only a scan with a slice has them.
+  // Whether only the values of the rows that its one filter selects matter. The driver may then remove the other rows
+  // from a block, and does not open a ScanThread that would get no block, unless none gets one.
+  bool is_selective = false;
+};
+
+// A consumer needs no further rows whose `word` is outside `bounds`.
+struct WordLimit {
+  uint32_t word = 0;
+  WordBounds bounds;
 };
 
 struct ScannedBlock {
@@ -67,6 +76,8 @@ class ScanConsumer {
   virtual ScanDeclaration declare_scan() const = 0;
   // Called concurrently, once for each `thread_index` below the task's thread count.
   virtual std::unique_ptr<ScanThread> open_thread(size_t thread_index) = 0;
+  // Called concurrently at any time. The bounds can only narrow. The driver may still pass rows outside them.
+  virtual std::optional<WordLimit> get_word_limit() const { return std::nullopt; }
   // Called after every ScanThread has finished and been destroyed.
   virtual void finish_scan() {}
 };

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/parallel.h"
+#include "record/codec.h"
 #include "storage/scan_file.h"
 #include "task/scan_selection.h"
 
@@ -38,6 +39,7 @@ class Participant {
   std::exception_ptr get_error() const { return error_; }
   const ScanDeclaration& get_declaration() const { return declaration_; }
   const RangeSelector& get_selector() const { return selector_; }
+  std::optional<WordLimit> get_word_limit() const { return consumer_->get_word_limit(); }
   auto list_filter_indexes() const {
     return std::views::iota(first_filter_index_, first_filter_index_ + declaration_.filters.size());
   }
@@ -53,6 +55,7 @@ class Participant {
     std::tie(block.begin_row, block.end_row) = selector_.find_rows(*block.block);
     if (block.begin_row == block.end_row || std::ranges::none_of(list_filter_indexes(), has_rows)) return false;
     use_slot(thread_index, [&](Slot& slot) {
+      open_thread(slot);
       ScanFilters own_filters(filters, first_filter_index_);
       slot.thread->add_block(block, own_filters);
     });
@@ -60,8 +63,10 @@ class Participant {
   }
 
   void finish_thread(size_t thread_index) {
-    use_slot(thread_index, [](Slot& slot) {
+    use_slot(thread_index, [&](Slot& slot) {
       if (--slot.user_count > 0) return;
+      if (!slot.thread && declaration_.is_selective && ++idle_slot_count_ < slots_.size()) return;
+      open_thread(slot);
       slot.thread->finish_scan();
       slot.thread.reset();
     });
@@ -106,10 +111,11 @@ class Participant {
   void use_slot(size_t thread_index, Use use) {
     Slot& slot = slots_[thread_index % slots_.size()];
     const std::scoped_lock lock(slot.mutex);
-    run_step([&] {
-      if (!slot.thread) slot.thread = consumer_->open_thread(thread_index % slots_.size());
-      use(slot);
-    });
+    run_step([&] { use(slot); });
+  }
+
+  void open_thread(Slot& slot) {
+    if (!slot.thread) slot.thread = consumer_->open_thread(&slot - slots_.data());
   }
 
   TaskContext& context_;
@@ -119,6 +125,7 @@ class Participant {
   size_t first_filter_index_ = 0;
   Reservation driver_memory_;
   std::vector<Slot> slots_;
+  std::atomic<size_t> idle_slot_count_ = 0;  // Those that have finished without a block.
   std::atomic<bool> is_active_ = true;
   std::exception_ptr error_;
 };
@@ -178,6 +185,15 @@ class SharedScan {
   bool has_active_participant() const { return std::ranges::any_of(participants_, &Participant::is_active); }
 
   std::optional<ScanSegment> claim_segment() {
+    if (const std::scoped_lock lock(segment_mutex_); !first_segments_.empty()) {
+      ScanSegment segment = std::move(first_segments_.front());
+      first_segments_.pop_front();
+      return segment;
+    }
+    return claim_new_segment();
+  }
+
+  std::optional<ScanSegment> claim_new_segment() {
     while (true) {
       std::ranges::for_each(participants_, &Participant::poll_cancellation);
       const std::scoped_lock lock(segment_mutex_);
@@ -200,9 +216,12 @@ class SharedScan {
     filters_.start_block(summary);
     for (const Participant& participant : participants_) {
       if (!participant.can_select_rows(filters_) || !participant.get_selector().may_select_rows(summary)) continue;
+      const std::optional<WordLimit> limit = participant.get_word_limit();
+      if (!may_be_within_limit(summary, limit)) continue;
       for (const uint32_t word : participant.get_declaration().words) mark_deferred_word(uses[word]);
       mark_deferred_word(uses.back());  // The sign.
       for (const size_t index : participant.list_filter_indexes()) filters_.mark_needed_words(index, uses);
+      if (limit) uses[limit->word] = kNeededWord;
     }
     if (uses.back() == kUnusedWord) return;
     for (const Participant& participant : participants_) participant.get_selector().mark_key_words(uses);
@@ -211,7 +230,33 @@ class SharedScan {
     deferral_.resolve_deferred_words(uses);
   }
 
+  // Lets the reader decode only the rows that a selective consumer needs, if they are few. Returns false if there is
+  // none.
+  bool try_start_whole_block(SegmentReader& reader, BlockView& block, FilterSet& filters,
+                             std::vector<uint16_t>& rows) const {
+    filters.start_block(block);
+    const Participant& participant = participants_.front();
+    if (participants_.size() > 1 || !participant.get_declaration().is_selective) return true;
+    const std::optional<WordLimit> limit = participant.get_word_limit();
+    if (!may_be_within_limit(block, limit)) return false;
+    if (!limit && filters.count_rows(0) > kMaxSparseWordCount) return true;
+    if (!try_select_few_rows(block, filters.select_rows(0), limit, rows)) return true;
+    if (rows.empty()) return false;
+    reader.keep_rows(rows);
+    filters.start_block(block);
+    return true;
+  }
+
+  // A thread without a segment needs no buffers.
+  bool try_claim_first_segment() {
+    std::optional<ScanSegment> segment = claim_new_segment();
+    const std::scoped_lock lock(segment_mutex_);
+    if (segment) first_segments_.push_back(std::move(*segment));
+    return segment.has_value();
+  }
+
   void pass_blocks(size_t thread_index) {
+    if (!try_claim_first_segment()) return;
     FilterSet batch_filter(budget_, batch_filter_);
     FilterSet filters(budget_, filters_);
     SegmentReader reader(budget_, word_count_, plan_);
@@ -231,13 +276,15 @@ class SharedScan {
         if (const uint64_t* all_sequences = needs_ingest_sequences_ ? reader.get_ingest_sequences() : nullptr)
           sequences.assign_range(std::views::transform(rows, [&](uint16_t row) { return all_sequences[row]; }));
         if (rows.size() < block->get_row_count()) reader.keep_rows(rows);
+        filters.start_block(*block);
+      } else if (!try_start_whole_block(reader, *block, filters, restricted_rows)) {
+        continue;
       }
 
       const ScannedBlock scanned{.block = block,
                                  .segment_id = reader.get_segment().id,
                                  .first_row = reader.get_first_row(),
                                  .ingest_sequences = sequences.data()};
-      filters.start_block(*block);
       bool is_selected = false;
       for (Participant& participant : participants_) {
         is_selected |= participant.add_block(thread_index, reader.get_segment(), scanned, filters);
@@ -252,8 +299,9 @@ class SharedScan {
   const RowRestriction* restriction_;
   bool needs_ingest_sequences_ = false;
 
-  std::mutex segment_mutex_;  // Guards the next three members.
+  std::mutex segment_mutex_;  // Guards the next four members.
   SegmentSource& segments_;
+  std::deque<ScanSegment> first_segments_;  // Claimed, but not yet by a reader.
   bool is_exhausted_ = false;
   std::vector<SegmentId> damaged_segments_;
 

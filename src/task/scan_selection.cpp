@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "record/codec.h"
+
 namespace tercet {
 
 RangeSelector::RangeSelector(const ScanDeclaration& declaration, size_t word_count)
@@ -41,6 +43,29 @@ std::pair<size_t, size_t> RangeSelector::find_rows(BlockView& block) const {
   };
   const size_t begin = count_rows([&](size_t row) { return std::is_lt(compare_row(row, range_.first)); });
   return {begin, std::max(begin, count_rows([&](size_t row) { return std::is_lteq(compare_row(row, range_.last)); }))};
+}
+
+bool may_be_within_limit(const BlockView& block, const std::optional<WordLimit>& limit) {
+  if (!limit) return true;
+  const WordBounds bounds = block.get_bounds(limit->word);
+  return bounds.minimum <= limit->bounds.maximum && limit->bounds.minimum <= bounds.maximum;
+}
+
+bool try_select_few_rows(BlockView& block, std::span<const uint16_t> rows, const std::optional<WordLimit>& limit,
+                         std::vector<uint16_t>& output) {
+  output.clear();
+  if (!limit || rows.empty()) {
+    if (rows.size() <= kMaxSparseWordCount) output.assign_range(rows);
+    return output.size() == rows.size();
+  }
+  const auto is_within_limit = [words = block.get_words(limit->word), bounds = limit->bounds](uint16_t row) {
+    return words[row] - bounds.minimum <= bounds.maximum - bounds.minimum;
+  };
+  for (const uint16_t row : rows | std::views::filter(is_within_limit)) {
+    if (output.size() == kMaxSparseWordCount) return false;
+    output.push_back(row);
+  }
+  return true;
 }
 
 std::vector<std::pair<uint32_t, Word>> list_probes(const Schema& schema, const FilterSet& batch_filter,

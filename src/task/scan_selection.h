@@ -36,6 +36,12 @@ class RangeSelector {
   std::vector<uint32_t> key_words_;  // Those of the longer bound.
 };
 
+// Returns false if the bounds of `block` show that no row is within `limit`.
+bool may_be_within_limit(const BlockView& block, const std::optional<WordLimit>& limit);
+// Sets `output` to those of `rows` that are within `limit`. Returns false if they are more than kMaxSparseWordCount.
+bool try_select_few_rows(BlockView& block, std::span<const uint16_t> rows, const std::optional<WordLimit>& limit,
+                         std::vector<uint16_t>& output);
+
 // Returns ReadPlan::probes. `expressions` are those of `filters`.
 std::vector<std::pair<uint32_t, Word>> list_probes(const Schema& schema, const FilterSet& batch_filter,
                                                    const FilterSet& filters, std::span<const std::string> expressions);

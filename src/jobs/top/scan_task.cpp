@@ -10,9 +10,10 @@ namespace {
 // Sends the rows that can be among the first. It decodes a word only if a comparison or a candidate needs it.
 class CandidateThread final : public ScanThread {
  public:
-  CandidateThread(TaskContext& context, const TopScanParameters& parameters)
+  CandidateThread(TaskContext& context, const TopScanParameters& parameters, std::atomic<Word>& shared_threshold)
       : context_(context),
         parameters_(parameters),
+        shared_threshold_(shared_threshold),
         sign_word_(context.get_schema().get_sign_word()),
         key_(parameters.key_words.size()),
         columns_(key_.size()),
@@ -26,7 +27,8 @@ class CandidateThread final : public ScanThread {
     std::ranges::fill(columns_, nullptr);
     const Word* signs = block_->get_bounds(sign_word_).minimum == 1 ? nullptr : block_->get_words(sign_word_);
     const auto is_retraction = [&](uint16_t row) { return signs != nullptr && signs[row] == 0; };
-    net_record_count_ += std::ssize(selected_rows) - 2 * std::ranges::count_if(selected_rows, is_retraction);
+    if (parameters_.counts_records)
+      net_record_count_ += std::ssize(selected_rows) - 2 * std::ranges::count_if(selected_rows, is_retraction);
 
     std::span<uint16_t> rows = select_rows_up_to_threshold(selected_rows);
     if (rows.size() > parameters_.candidate_count) {
@@ -39,10 +41,16 @@ class CandidateThread final : public ScanThread {
     }
     for (const uint16_t row : rows)
       candidates_.add_record(load_key(row), parameters_.is_net && is_retraction(row) ? -1 : 1);
+    if (candidates_.get_threshold().empty()) return;
+    const Word threshold = candidates_.get_threshold()[0];
+    for (Word shared = shared_threshold_; threshold < shared;) {
+      if (shared_threshold_.compare_exchange_weak(shared, threshold)) break;
+    }
   }
 
   void finish_scan() override {
     ChunkWriter& writer = context_.open_output();
+    writer.use_run_buffer(parameters_.candidate_buffer);
     const size_t row_count = candidates_.compact_rows();
     const size_t word_count = key_.size() + 1;
     const size_t stride = std::min(std::bit_ceil(std::max<size_t>(row_count, 64)), get_block_capacity(word_count));
@@ -92,6 +100,7 @@ class CandidateThread final : public ScanThread {
 
   TaskContext& context_;
   const TopScanParameters& parameters_;
+  std::atomic<Word>& shared_threshold_;
   size_t sign_word_;
   std::vector<Word> key_;
   BlockView* block_ = nullptr;
@@ -146,17 +155,26 @@ class TopScan final : public ScanConsumer {
       : context_(context), parameters_(decode_message<TopScanParameters>(context.get_stage_parameters())) {}
 
   ScanDeclaration declare_scan() const override {
-    return {.words = parameters_.key_words, .filters = {parameters_.where}};
+    return {.words = parameters_.key_words, .filters = {parameters_.where}, .is_selective = true};
+  }
+
+  // The merge ignores all records above the lowest threshold of any thread.
+  std::optional<WordLimit> get_word_limit() const override {
+    const Word threshold = shared_threshold_;
+    if (parameters_.counts_records || threshold == ~Word{0}) return std::nullopt;
+    return WordLimit{parameters_.key_words[0], parameters_.inversion_mask == 0 ? WordBounds{.maximum = threshold}
+                                                                               : WordBounds{.minimum = ~threshold}};
   }
 
   std::unique_ptr<ScanThread> open_thread(size_t /*thread_index*/) override {
     if (parameters_.shuffle) return std::make_unique<ShuffleThread>(context_, parameters_);
-    return std::make_unique<CandidateThread>(context_, parameters_);
+    return std::make_unique<CandidateThread>(context_, parameters_, shared_threshold_);
   }
 
  private:
   TaskContext& context_;
   TopScanParameters parameters_;
+  std::atomic<Word> shared_threshold_ = ~Word{0};  // The lowest first word of the threads' thresholds.
 };
 
 }  // namespace

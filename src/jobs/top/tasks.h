@@ -24,6 +24,8 @@ struct TopScanParameters {
   bool is_net = false;
   uint32_t candidate_count = 0;
   std::optional<CombinerOptions> shuffle;  // If set, the scan sends all rows, partitioned by a hash.
+  bool counts_records = false;             // Otherwise the scan skips blocks, and its net_record_count is meaningless.
+  RunBufferOptions candidate_buffer;
 };
 
 struct TopMergeParameters {

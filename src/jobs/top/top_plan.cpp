@@ -37,7 +37,8 @@ class TopPlan {
              .where = job.where,
              .inversion_mask = mask,
              .is_net = spec.is_net,
-             .candidate_count = static_cast<uint32_t>(std::min(sufficient_count, 3 * limit + kSpareCandidateCount))};
+             .candidate_count = static_cast<uint32_t>(std::min(sufficient_count, 3 * limit + kSpareCandidateCount)),
+             .counts_records = job.min_record_count > 0};
     merge_ = {.job = job.index,
               .is_net = spec.is_net,
               .insertion_word = 1 ^ mask,
@@ -119,7 +120,7 @@ class TopPlan {
       if (!run_round(context, "merge", merge, 1, static_cast<double>(task_count) * merge.limit, merged)) return;
       report.rows = std::move(merged.rows);
     }
-    context.record_selected_count(merge.job, report.net_record_count);
+    if (scan_.counts_records) context.record_selected_count(merge.job, report.net_record_count);
     finish_top_job(context, job_, report);
   }
 
@@ -175,10 +176,20 @@ class TopPlan {
                                .expected_bytes = expected_bytes}};
   }
 
+  // Lets a query's candidates stay in memory, if there is plenty.
+  RunBufferOptions plan_candidate_buffer() const {
+    const size_t size = RunBuffer::get_min_memory_bytes(kCandidatePartitionCount);
+    if (size + cluster_.thread_count * get_top_scan_thread_bytes(job_.schema, scan_) >
+        cluster_.interactive_memory_bytes)
+      return {};
+    return {.memory_bytes = size, .partitions = {{scan_.job, 0, kCandidatePartitionCount}}};
+  }
+
   StageSpec plan_scan(const std::optional<CombinerOptions>& shuffle) const {
     TopScanParameters parameters = scan_;
     parameters.shuffle = shuffle;
-    const size_t shared_bytes = shuffle ? shuffle->run_buffer.memory_bytes : 0;
+    if (!shuffle) parameters.candidate_buffer = plan_candidate_buffer();
+    const size_t shared_bytes = (shuffle ? shuffle->run_buffer : parameters.candidate_buffer).memory_bytes;
     const size_t thread_bytes = get_top_scan_thread_bytes(job_.schema, parameters);
     const size_t available_bytes = cluster_.task_memory_bytes - std::min(shared_bytes, cluster_.task_memory_bytes);
     const auto thread_count =

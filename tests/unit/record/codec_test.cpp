@@ -4,6 +4,7 @@
 #include <hwy/targets.h>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "record/checksum.h"
 #include "record/compact_encoder.h"
 #include "record/word_patterns.h"
@@ -17,11 +18,24 @@ Bytes encode_to_bytes(const std::vector<Word>& words) {
   return encoded;
 }
 
+// Also checks that decode_sparse_words agrees.
 std::vector<Word> decode_from_bytes(Bytes encoded, size_t count, size_t& consumed_size) {
   const size_t size = encoded.size();
   encoded.resize(size + kArrayPaddingBytes, 0xFF);
   std::vector<Word> words(count + kArrayPaddingBytes / sizeof(Word));
+  std::vector<uint16_t> indexes(count == 0 ? 0 : size % (kMaxSparseWordCount + 1));
+  for (uint64_t state = size; uint16_t& index : indexes) index = (state = mix_bits(state + 1)) % count;
+  if (size % 2 == 0 && !indexes.empty()) indexes.back() = count - 1;
+  std::vector<Word> sparse_words(indexes.size());
+  std::optional<size_t> sparse_size;
+  try {
+    sparse_size = decode_sparse_words({encoded.data(), size}, count, indexes, sparse_words.data());
+  } catch (const Error& error) {  // Then decode_words must throw too.
+    EXPECT_EQ(error.get_code(), ErrorCode::kCorrupt);
+  }
   consumed_size = decode_words({encoded.data(), size}, count, words.data());
+  EXPECT_EQ(sparse_size, consumed_size);
+  for (size_t index = 0; index < indexes.size(); ++index) EXPECT_EQ(sparse_words[index], words[indexes[index]]);
   words.resize(count);
   return words;
 }
