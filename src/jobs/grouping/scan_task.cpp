@@ -1,4 +1,5 @@
 #include "base/message.h"
+#include "jobs/grouping/dense_table.h"
 #include "jobs/grouping/tasks.h"
 #include "task/scan_consumer.h"
 
@@ -11,12 +12,14 @@ class GroupScanThread final : public ScanThread {
       : parameters_(parameters),
         sign_word_(context.get_schema().get_sign_word()),
         block_(context.get_memory(), evaluator),
+        dense_table_(context.get_schema(), parameters.source),
         combiner_(context, parameters.output) {}
 
   void add_block(const ScannedBlock& scanned, ScanFilters& filters) override {
     std::span<const uint16_t> rows = filters.select_rows(0);
     if (rows.empty()) return;
     block_.start_block(*scanned.block);
+    if (parameters_.output.value_count > 0 && dense_table_.try_add_rows(block_, rows, combiner_)) return;
     key_words_.clear();
     for (const uint32_t word : parameters_.source.key_words) key_words_.push_back(block_.get_words(word));
     while (!rows.empty()) {
@@ -46,6 +49,7 @@ class GroupScanThread final : public ScanThread {
   const GroupScanParameters& parameters_;
   size_t sign_word_;
   TermBlock block_;
+  DenseTable dense_table_;
   RowCombiner combiner_;
   std::vector<const Word*> key_words_;
 };
@@ -62,7 +66,8 @@ class GroupScan final : public ScanConsumer {
     ScanDeclaration declaration{
         .block_kind = parameters_.output.value_count == 0 ? BlockKind::kSample : BlockKind::kRecords,
         .words = source.terms.list_source_words(context_.get_schema(), source.key_words),
-        .filters = {source.where}};
+        .filters = {source.where},
+        .is_selective = true};
     for (const Limb limb : source.limbs) declaration.words.push_back(limb.source_word);
     return declaration;
   }
