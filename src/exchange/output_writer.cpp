@@ -81,8 +81,8 @@ class OutputWriter::Writer final : public ChunkWriter {
   std::map<JobIndex, uint64_t> written_bytes_;
 };
 
-OutputWriter::OutputWriter(std::shared_ptr<AttemptOutput> output, MemoryBudget& budget)
-    : output_(std::move(output)), budget_(budget) {}
+OutputWriter::OutputWriter(std::shared_ptr<AttemptOutput> output, MemoryBudget& budget, bool is_transient)
+    : output_(std::move(output)), budget_(budget), may_stay_in_memory_(is_transient) {}
 
 OutputWriter::~OutputWriter() = default;
 
@@ -103,7 +103,7 @@ RunBuffer& OutputWriter::open_run_buffer(const RunBufferOptions& options) {
   const std::scoped_lock lock(mutex_);
   if (!run_buffer_) {
     run_buffer_ = std::make_unique<RunBuffer>(options, output_->get_resources(), output_->get_file_name(0));
-    may_stay_in_memory_ = options.may_stay_in_memory;
+    may_stay_in_memory_ |= options.may_stay_in_memory;
   }
   return *run_buffer_;
 }

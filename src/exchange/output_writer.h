@@ -14,7 +14,8 @@ struct WrittenOutput {
 // The chunk writers of one attempt. Thread-safe. Its destruction releases their memory.
 class OutputWriter {
  public:
-  OutputWriter(std::shared_ptr<AttemptOutput> output, MemoryBudget& budget);
+  // With `is_transient`, any run buffer may stay in memory.
+  OutputWriter(std::shared_ptr<AttemptOutput> output, MemoryBudget& budget, bool is_transient = false);
   ~OutputWriter();
 
   ChunkWriter& open_writer();
@@ -32,7 +33,7 @@ class OutputWriter {
   MemoryBudget& budget_;
   std::mutex mutex_;
   std::unique_ptr<RunBuffer> run_buffer_;
-  bool may_stay_in_memory_ = false;
+  bool may_stay_in_memory_;
   std::vector<std::unique_ptr<Writer>> writers_;
   size_t open_writer_count_ = 0;
   uint32_t slice_index_ = 0;

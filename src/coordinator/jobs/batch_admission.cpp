@@ -36,19 +36,35 @@ bool is_lookup(const JobSpec& job, const Schema& schema) {
   return !filters.can_select_rows(0) || !filters.can_select_rows(1);
 }
 
-bool skips_times(const JobSpec& job, const DatasetProfile& dataset) {
-  TimePruner pruner(dataset);
-  return pruner.estimate_scanned_share(pruner.get_job_bounds(job)) < 1;
+// Assumes that the records of a bucket are evenly distributed over its times.
+void interpolate_record_counts(std::span<TimeBucketProfile> buckets, WordBounds times) {
+  for (auto& [bounds, record_count] : buckets) {
+    const Word first = std::max(bounds.minimum, times.minimum);
+    const Word last = std::min(bounds.maximum, times.maximum);
+    if (first <= last)
+      record_count = Uint128{record_count} * (last - first) / (Uint128{bounds.maximum - bounds.minimum} + 1) + 1;
+  }
 }
 
-void fit_interactive_memory(const JobTable& table, PlanningResult& planning) {
+// Plans for the workers' interactive memory. Totals also get no more tasks and buffers than their `times` need.
+void plan_interactive_job(const JobTable& table, std::optional<WordBounds> times, PlanningResult& planning) {
   const PlanningInputs& inputs = table.get_planning_inputs().value();
+  const JobSpec& job = table.get_manifest().jobs[0];
   const JobEstimate& estimate = planning.estimates.at(0);
-  if (estimate.memory_bytes <= inputs.cluster.interactive_memory_bytes) return;
+  if (job.kind != "totals") times.reset();
+  if (!times && estimate.memory_bytes <= inputs.cluster.interactive_memory_bytes) return;
+  DatasetProfiles datasets = inputs.datasets;
+  if (times) interpolate_record_counts(datasets.at(job.dataset).time_buckets, *times);
   ClusterProfile cluster = inputs.cluster;
-  cluster.task_memory_bytes = cluster.interactive_memory_bytes;
-  PlanningResult smaller = plan_batch(table.get_manifest(), inputs.datasets, cluster);
-  if (!smaller.plans.empty() && smaller.estimates.at(0).plan_name == estimate.plan_name) planning = std::move(smaller);
+  // A large lookup table does not fit, but the task should still find idle memory beside a batch.
+  for (const uint64_t size :
+       {cluster.interactive_memory_bytes, cluster.task_memory_bytes / 4, cluster.task_memory_bytes}) {
+    cluster.task_memory_bytes = std::max(size, cluster.interactive_memory_bytes);
+    PlanningResult smaller = plan_batch(table.get_manifest(), datasets, cluster);
+    if (smaller.plans.empty() || smaller.estimates.at(0).planned_rounds > estimate.planned_rounds) continue;
+    planning = std::move(smaller);
+    return;
+  }
 }
 
 }  // namespace
@@ -69,10 +85,13 @@ BatchAdmission::BatchAdmission(QueryGate& gate, JobTable& table, PlanningResult&
     const bool has_lookup = is_lookup(jobs[0], dataset.schema);
     if (has_lookup) cpu_seconds *= kLookupShare;
     is_small_job_ = compute_cost(cpu_seconds, 0) <= kMaxInteractiveSeconds;
+    TimePruner pruner(dataset);
+    std::optional<WordBounds> times = pruner.get_job_bounds(jobs[0]);
+    if (pruner.estimate_scanned_share(*times) == 1) times.reset();
     // A new leader must derive the same plan, so this depends only on the submission.
     is_always_interactive_ = is_small_job_ && !jobs[0].has_parts && !jobs[0].is_incremental &&
-                             (submission.is_query() || has_lookup || skips_times(jobs[0], dataset));
-    if (is_always_interactive_) fit_interactive_memory(table, planning);
+                             (submission.is_query() || has_lookup || times);
+    if (is_always_interactive_) plan_interactive_job(table, times, planning);
   }
   request_.estimated_seconds = compute_cost(cpu_seconds, 0);
   request_.is_query = is_one_off && (jobs.size() == 1 || request_.estimated_seconds <= kMaxInteractiveSeconds);
