@@ -64,7 +64,8 @@ def load_flows(database: duckdb.DuckDBPyConnection, cluster: LocalCluster, recor
 
 def list_queries(seed: int) -> dict[str, tuple[Document, str, str]]:
     """Map each name to a job, the field that is compared, and SQL that has that field last."""
-    address = FIRST_ADDRESS + 5000 + seed % 1000
+    # Of 100M flows, these have about 30 and 1,200.
+    addresses = {"rare": FIRST_ADDRESS + 200_000 + seed % 1000, "busier": FIRST_ADDRESS + 5000 + seed % 1000}
     start = FIRST_MS + seed % DAY_COUNT * DAY_MS
     day, minutes = (f"start_time >= {start} and start_time < {start + length}" for length in (DAY_MS, 900_000))
     totals = {"kind": "totals", "sum": ["bytes"]}
@@ -72,11 +73,12 @@ def list_queries(seed: int) -> dict[str, tuple[Document, str, str]]:
     top_sql = f"sum(bytes) FROM flows WHERE {minutes} GROUP BY 1 ORDER BY 2 DESC LIMIT 20"
     offset = f"(src_addr::BIGINT - {FIRST_ADDRESS})"
     queries: dict[str, tuple[Document, str, str]] = {
-        f"flows of one {column}": (
+        f"flows of a {frequency} {column}": (
             {"kind": "sort", "key": ["start_time"], "where": f"{column} = '{IPv4Address(address)}'"},
             "start_time",
             f"SELECT *, start_time FROM flows WHERE {column} = {address}::UINTEGER ORDER BY 1",
         )
+        for frequency, address in addresses.items()
         for column in ("src_addr", "dst_addr")
     }
     return queries | {
@@ -91,6 +93,21 @@ def list_queries(seed: int) -> dict[str, tuple[Document, str, str]]:
             "sum_bytes",
             f"SELECT start_time // 300000, sum(bytes) FROM flows WHERE {day} GROUP BY 1 ORDER BY 1",
         ),
+        "top destinations of a day": (
+            top | {"where": day, "group_by": ["dst_addr"]},
+            "sum_bytes",
+            f"SELECT dst_addr, {top_sql.replace(minutes, day)}",
+        ),
+        "bytes per exporter": (
+            totals | {"group_by": ["exporter_id"]},
+            "sum_bytes",
+            "SELECT exporter_id, sum(bytes) FROM flows GROUP BY 1 ORDER BY 1",
+        ),
+        "100 largest flows of a port": (
+            {"kind": "sort", "key": ["bytes"], "descending": True, "limit": 100, "where": "dst_port = 443"},
+            "bytes",
+            "SELECT *, bytes FROM flows WHERE dst_port = 443 ORDER BY 12 DESC LIMIT 100",
+        ),
         **{
             f"100 flows with the greatest {column}": (
                 {"kind": "sort", "key": [column], "descending": True, "limit": 100},
@@ -100,6 +117,16 @@ def list_queries(seed: int) -> dict[str, tuple[Document, str, str]]:
             for column in ("bytes", "start_time")
         },
     }
+
+
+def list_arguments(job: Document) -> list[str]:
+    """Return the single-job command that runs `job`."""
+    arguments = [job["kind"], "flows"]
+    for name, value in job.items():
+        if name != "kind":
+            text = ",".join(value) if isinstance(value, list) else value
+            arguments.append(f"--{name}" if value is True else f"--{name}={text}")
+    return arguments
 
 
 def time_call(function: Callable[[], Any], times_ms: list[float]) -> Any:
@@ -139,13 +166,18 @@ def main() -> None:
             for name, (job, field, sql) in list_queries(arguments.seed).items():
                 tercet_ms: list[float] = []
                 duckdb_ms: list[float] = []
+                command_ms: list[float] = []
                 for _ in range(arguments.repeats):
                     report = time_call(partial(client.run_query, job | {"dataset": "flows"}), tercet_ms)
                     values = [row[field] for row in report["result"]["rows"]]
                     actual = [parse_time(value) if field == "start_time" else int(value) for value in values]
                     expected = [row[-1] for row in time_call(partial(run_sql, sql), duckdb_ms)]
                     check_condition(actual == expected != [], f"the rows of '{name}' differ")
-                print(f"{name}: Tercet {format_times(tercet_ms)}, DuckDB {format_times(duckdb_ms)}")
+                    time_call(partial(cluster.run_command, *list_arguments(job)), command_ms)
+                print(
+                    f"{name}: Tercet {format_times(tercet_ms)}, DuckDB {format_times(duckdb_ms)}, "
+                    f"command {format_times(command_ms)}"
+                )
         finally:
             cluster.stop_cluster()
 
