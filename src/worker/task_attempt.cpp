@@ -5,6 +5,7 @@
 #include "base/disk_full_error.h"
 #include "base/failpoint.h"
 #include "base/units.h"
+#include "catalog/stored_batch.h"
 #include "worker/part_checksum.h"
 #include "worker/storage/disk_set.h"
 #include "worker/summary_store.h"
@@ -105,7 +106,8 @@ void TaskAttempt::prepare_attempt() {
   const std::shared_ptr<AttemptOutput> output = environment_.outputs.create_output(name.id, name.parameter_hash);
   if (!name.omitted_partitions.empty()) evaluate_failpoint("task.before_partial_scan");
   output->omit_partitions(name.omitted_partitions);
-  output_writer_ = std::make_unique<OutputWriter>(output, budget_);
+  output_writer_ = std::make_unique<OutputWriter>(
+      output, budget_, task_.is_interactive && task_.batch_id.starts_with(kQueryBatchPrefix));
   for (const PartAssignment& part : task_.parts) {
     // A failure after the input is read would be charged to the round budget.
     if (part.placement && !part.placement->may_use_reserve) environment_.storage.check_free_space();
