@@ -93,6 +93,11 @@ def list_queries(seed: int) -> dict[str, tuple[Document, str, str]]:
             "sum_bytes",
             f"SELECT start_time // 300000, sum(bytes) FROM flows WHERE {day} GROUP BY 1 ORDER BY 1",
         ),
+        "an empty time range": (
+            totals | {"where": "start_time < 0"},
+            "sum_bytes",
+            "SELECT coalesce(sum(bytes), 0) FROM flows WHERE start_time < 0",
+        ),
         "top destinations of a day": (
             top | {"where": day, "group_by": ["dst_addr"]},
             "sum_bytes",

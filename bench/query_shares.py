@@ -66,7 +66,9 @@ def list_scenarios(runner: TercetRunner) -> dict[str, Scenario]:
         "full-scans": Scenario(
             [partial(post_query, talkers), partial(post_query, totals | {"group_by": ["protocol"]})]
         ),
-        "commands": Scenario([partial(run_command, cluster.write_json({"jobs": [job]})) for job in small_jobs]),
+        "commands": Scenario(
+            [partial(run_command, cluster.write_json({"jobs": [job | {"name": "query"}]})) for job in small_jobs]
+        ),
         "dashboards": dashboards(),
         "worker-killed": dashboards(is_staggered=True, find_victim=lambda cluster: cluster.list_processes("worker")[0]),
         "leader-killed": dashboards(is_staggered=True, find_victim=find_leader),

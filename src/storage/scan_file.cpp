@@ -26,20 +26,23 @@ constexpr uint64_t kSectorBytes = 512;
 
 }  // namespace
 
-ScanFile::ScanFile(const Path& path)
-    : file_(File::open_for_reading(path)),
-      size_(file_.get_size()),
-      mapping_(mmap(nullptr, size_ + 1, PROT_NONE, MAP_SHARED, file_.get_descriptor(), 0)) {
-  if (mapping_ == MAP_FAILED) throw_io_error("map", file_);
+ScanFile::ScanFile(const Path& path) : file_(File::open_for_reading(path)), size_(file_.get_size()) {
   posix_fadvise(file_.get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
 }
 
-ScanFile::~ScanFile() { munmap(mapping_, size_ + 1); }
+ScanFile::~ScanFile() {
+  if (mapping_ != nullptr) munmap(mapping_, size_ + 1);
+}
 
 uint64_t ScanFile::count_uncached_bytes(FileRange range) const {
   const uint64_t begin = range.begin / kPageBytes * kPageBytes;
   std::vector<uint8_t> pages(divide_rounding_up(range.end - begin, kPageBytes));
   if (is_disk_throttled(file_)) return pages.size() * kPageBytes;
+  std::call_once(mapping_flag_, [&] {
+    void* mapping = mmap(nullptr, size_ + 1, PROT_NONE, MAP_SHARED, file_.get_descriptor(), 0);
+    if (mapping != MAP_FAILED) mapping_ = mapping;
+  });
+  if (mapping_ == nullptr) throw_io_error("map", file_);
   if (mincore(static_cast<uint8_t*>(mapping_) + begin, range.end - begin, pages.data()) != 0) {
     throw_io_error("query the cached pages of", file_);
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include <optional>
 
 #include "base/file.h"
@@ -38,7 +40,8 @@ class ScanFile {
   File file_;
   File direct_file_;
   uint64_t size_;
-  void* mapping_;  // Only for mincore(2); never accessed.
+  mutable std::once_flag mapping_flag_;
+  mutable void* mapping_ = nullptr;  // Only for mincore, which most files of a lookup do not need.
 };
 
 // Returns the bytes that the calling thread has requested from devices, as the kernel counts them.

@@ -65,7 +65,7 @@ void finish_top_job(PlanContext& context, const TopJob& job, const TopReport& re
       std::vector<Word> words(std::from_range,
                               spec.output_words | std::views::transform([&](uint32_t word) { return record[word]; }));
       if (output.has_rank) words.insert(words.end() - 1, rank);
-      const Json object = formatter.format_row(words);
+      Json object = formatter.format_row(words);
       if (spec.is_net && record.back() == 0 && output.unmatched_policy == UnmatchedPolicy::kFail) {
         return context.fail_job(
             output.job,
@@ -73,7 +73,8 @@ void finish_top_job(PlanContext& context, const TopJob& job, const TopReport& re
                 "the retraction {} has no equal record; set \"on_unmatched\" to \"drop\" or \"keep\" to accept it",
                 format_json(object)));
       }
-      rows.insert(rows.end(), std::min<uint64_t>(count_records(row), job.limit - rows.size()), object);
+      rows.insert(rows.end(), std::min<uint64_t>(count_records(row), job.limit - rows.size()) - 1, object);
+      rows.push_back(std::move(object));
     }
   }
   context.finish_job(output.job, build_row_result(std::move(rows), job.is_preview));
