@@ -21,4 +21,4 @@ never needed it, and retracting the extreme third at each end did.
 - A descending rank counts all smaller records, so it always takes the fallback.
 - The fallback has no key windows and reserves no scratch space, since reserving a shuffle for every top ten would queue them behind the nightly.
 - The latest rows by time are the worst case: every block beats the threshold. Selecting within the block first bounds the copies to N per block.
-  At 10M flows that query took 41 to 48 ms, against DuckDB's 11 to 19 (see query-latency.md). Scanning the newest segments first would fix it; not tried.
+  At 10M flows that query took 41 to 48 ms, against DuckDB's 11 to 19 (see query-latency.md). The scan now starts with the newest segment, and skips blocks by their bounds.

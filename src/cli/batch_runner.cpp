@@ -58,10 +58,12 @@ class BatchProgress {
     }
     const double elapsed_seconds = batch["elapsed_seconds"];
     const Json& remaining_seconds = batch["remaining_seconds"];
-    const std::string text = format_text(
+    std::string text = format_text(
         "{:.0f} s: {} of {} jobs ended, {} records exported, {:.0f}% done, {} left", elapsed_seconds, ended_count_,
         jobs.size(), exported_record_count.load(), 100 * batch["progress"].get<double>(),
         remaining_seconds.is_null() ? "unknown time" : format_text("about {:.0f} s", remaining_seconds.get<double>()));
+    if (const double seconds = jobs.empty() ? 0 : jobs[0].value("queued_seconds", 0.0); seconds > 0)
+      text += format_text(", {:.0f} s queued for the queries' share of the cluster", seconds);
     line_.show_text(text);
     const double interval_seconds = std::clamp(elapsed_seconds / 10, kMinLogIntervalSeconds, kMaxLogIntervalSeconds);
     if (isatty(STDERR_FILENO) != 0 || get_seconds_since(log_time_) < interval_seconds) return;

@@ -1,6 +1,5 @@
 #include "coordinator/jobs/batch_admission.h"
 
-#include "base/failpoint.h"
 #include "coordinator/storage/job_gateway.h"
 #include "planning/time_pruning.h"
 #include "record/filter.h"
@@ -137,7 +136,6 @@ void BatchAdmission::record_usage(const BatchUsage& usage) {
       used_seconds_ = std::min(request_.estimated_seconds, get_seconds_since(*admission_time_));
   }
   used_seconds_ = std::max(used_seconds_, compute_cost(usage.thread_seconds, overhead_seconds));
-  if (evaluate_failpoint("query.exhaust_share")) used_seconds_ = 1e6;
 }
 
 }  // namespace tercet

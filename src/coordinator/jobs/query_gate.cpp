@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
+
+#include "base/failpoint.h"
 
 namespace tercet {
 namespace {
@@ -34,11 +37,20 @@ bool QueryGate::has_active_batch(int32_t min_priority) const {
   });
 }
 
-// The classes get equal shares, and those of full buckets go to the others.
-void QueryGate::refill_buckets(Clock::time_point now) {
+void QueryGate::advance_time(Clock::time_point now) {
   now = std::max(now, refill_time_.value_or(now));
-  double seconds = refill_time_ ? kQueryShare * std::chrono::duration<double>(now - *refill_time_).count() : INFINITY;
+  const double seconds = refill_time_ ? std::chrono::duration<double>(now - *refill_time_).count() : INFINITY;
   refill_time_ = now;
+  refill_buckets(kQueryShare * seconds);
+  auto running_queries =
+      entries_ | std::views::filter([](const Entry& entry) { return entry.is_query && entry.is_active; });
+  std::array<double, kSizeClassCount> counts{};
+  for (const Entry& entry : running_queries) ++counts[entry.size_class];
+  for (Entry& entry : running_queries) entry.max_used_seconds += seconds / counts[entry.size_class];
+}
+
+// The classes get equal shares, and those of full buckets go to the others.
+void QueryGate::refill_buckets(double seconds) {
   const bool has_batch = has_active_batch(INT32_MIN);
   const auto get_deficit = [&](size_t index) {
     return kSizeClasses[index].burst_seconds * (has_batch ? 2 : 1) - balances_[index];
@@ -68,7 +80,7 @@ void QueryGate::notify_next_query(size_t size_class) {
 
 bool QueryGate::try_admit(Ticket ticket, Clock::time_point now) {
   const std::scoped_lock lock(mutex_);
-  refill_buckets(now);
+  advance_time(now);
   const size_t size_class = ticket->size_class;
   const auto is_peer = [&](const Entry& entry) {
     return entry.is_query && entry.is_active && entry.size_class == size_class && entry.priority >= ticket->priority;
@@ -93,10 +105,13 @@ void QueryGate::set_active(Ticket ticket, bool is_active) {
 
 void QueryGate::remove_request(Ticket ticket, double used_seconds, Clock::time_point now) {
   const std::scoped_lock lock(mutex_);
-  refill_buckets(now);
+  advance_time(now);
   const Entry entry = std::move(*ticket);
   entries_.erase(ticket);
   if (entry.is_query) {
+    // Concurrent tasks also report the time in which they waited for each other.
+    used_seconds = std::min(used_seconds, entry.max_used_seconds);
+    if (evaluate_failpoint("query.exhaust_share")) used_seconds = 1e6;
     balances_[entry.size_class] += entry.prepaid_seconds - (has_active_batch(entry.priority) ? used_seconds : 0);
     notify_next_query(entry.size_class);
   } else if (std::ranges::all_of(entries_, &Entry::is_query)) {

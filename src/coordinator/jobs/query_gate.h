@@ -30,6 +30,8 @@ class QueryGate {
     bool is_admitted = false;
     bool is_active = false;
     double prepaid_seconds = 0;
+    // Its part of the time since its admission, which the running queries of its class divide.
+    double max_used_seconds = 0;
   };
 
  public:
@@ -48,7 +50,8 @@ class QueryGate {
   static constexpr size_t kSizeClassCount = 4;
 
   bool has_active_batch(int32_t min_priority) const;
-  void refill_buckets(Clock::time_point now);
+  void advance_time(Clock::time_point now);
+  void refill_buckets(double seconds);
   Ticket find_next_query(size_t size_class);
   void notify_next_query(size_t size_class);
 

@@ -31,6 +31,7 @@ class QueryGateTest : public testing::Test {
         auto& queue = queues[index];
         while (queue.size() < 64) queue.push_back(add_query(estimates[index]));
         for (; !queue.empty() && try_admit(queue.front()); queue.pop_front()) {
+          now_ += std::chrono::round<Clock::duration>(error_factor * estimates[index] * 1s);
           gate_.remove_request(queue.front(), error_factor * estimates[index], now_);
           shares[index] += error_factor * estimates[index] / 600;
         }
@@ -68,6 +69,17 @@ TEST_F(QueryGateTest, DebtDelaysOnlyItsClassAndPriorityUntilTheBatchEnds) {
   EXPECT_EQ(gate_.count_waiting_queries(), 1U);
   gate_.remove_request(batch, 0, now_);
   EXPECT_TRUE(try_admit(waiting));
+}
+
+TEST_F(QueryGateTest, ConcurrentQueriesAreChargedAtMostTheElapsedTime) {
+  start_batch();
+  for (const auto elapsed_time : {400ms, 2000ms}) {
+    std::vector<QueryGate::Ticket> tickets;
+    for (int index = 0; index < 20; ++index) ASSERT_TRUE(try_admit(tickets.emplace_back(add_query(0.001))));
+    now_ += elapsed_time;
+    for (const auto ticket : tickets) gate_.remove_request(ticket, 1, now_);
+  }
+  EXPECT_FALSE(try_admit(add_query(0.001)));
 }
 
 TEST_F(QueryGateTest, InactiveWorkDelaysNoQuery) {
