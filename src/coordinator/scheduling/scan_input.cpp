@@ -57,6 +57,10 @@ ScanInput::ScanInput(std::shared_ptr<const DatasetSnapshot> snapshot,
 
 void ScanInput::sort_task_units(std::span<uint32_t> units) const {
   std::ranges::sort(units, {}, [&](uint32_t unit) { return std::pair(units_[unit].slice_index, mix_bits(unit)); });
+  if (units.empty() || !slicing_.slices.empty()) return;
+  // A scan for the latest rows can skip most others after the newest unit.
+  const auto get_last_time = [&](uint32_t unit) { return get_group(unit).time_bounds.maximum; };
+  std::swap(units.front(), *std::ranges::max_element(units, {}, get_last_time));
 }
 
 double ScanInput::estimate_record_count(std::span<const uint32_t> units) const {
