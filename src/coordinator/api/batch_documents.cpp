@@ -41,6 +41,7 @@ Json describe_job_state(const JobEntry& job) {
   Json state = {{"name", job.spec.name},
                 {"state", job.lifecycle.has_ended() ? job.report["state"] : Json(kRunningStateName)}};
   if (is_result_unverified(job)) state[kVerificationErrorField] = job.report[kVerificationErrorField];
+  if (job.report_fields.contains("queued_seconds")) state["queued_seconds"] = job.report_fields["queued_seconds"];
   return state;
 }
 
