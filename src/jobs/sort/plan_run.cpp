@@ -18,6 +18,7 @@ namespace {
 constexpr size_t kSplitterReportOverheadBytes = 80 + kMaxRegionCount * sizeof(RegionRowBytes);
 // One group's scan fills the idle time of another's reducers. More groups would only keep more shuffle files.
 constexpr size_t kMaxOpenGroupCount = 2;
+constexpr double kShortGroupBytesPerWorker = 16 * kGiB;
 // Of a key window's size. A sample can be on disk beside the previous wave's shuffles.
 constexpr double kMaxSampleWindowShare = 0.5;
 
@@ -325,6 +326,10 @@ class SortPlanRun {
     }
     std::ranges::stable_sort(
         groups, {}, [](const ScanGroup& group) { return group.windows[0].shuffle->sort.spec.get_first_job(); });
+    // Nothing overlaps the last group's parts, so it should be the smallest. Short groups keep the jobs' order.
+    const double short_group_bytes = kShortGroupBytesPerWorker * cluster_.worker_count;
+    std::ranges::stable_sort(groups, std::greater(),
+                             [&](const ScanGroup& group) { return std::max(group.shuffle_bytes, short_group_bytes); });
     return groups;
   }
 

@@ -452,6 +452,14 @@ bool SortSizing::is_spill_expected(const SortShape& shape) const {
          ExternalSorter::get_memory_bytes(spec_.bounds, 0) + part.expected_row_count * sorter_row_bytes_;
 }
 
+double SortSizing::estimate_spilled_share(const SortShape& shape) const {
+  if (!is_spill_expected(shape)) return 0;
+  const StageSpec stage = plan_part_stage({}, shape);
+  if (stage.thread_count == 1) return 1;
+  return 1 - static_cast<double>(decode_message<PartParameters>(stage.parameters).store_bytes) /
+                 static_cast<double>(estimate_store_bytes(shape));
+}
+
 JobEstimate SortSizing::estimate_job(uint32_t window_count) const {
   const SortShape shape = estimate_shape();
   const RangeCounts& counts = shape.counts;
@@ -459,7 +467,11 @@ JobEstimate SortSizing::estimate_job(uint32_t window_count) const {
   widest_shape.max_row_bytes = estimate_max_row_bytes();
   const StageSpec part_stage = plan_part_stage({}, widest_shape);
   const auto part = decode_message<PartParameters>(part_stage.parameters);
-  const bool is_spilled = is_spill_expected(widest_shape);
+  // Large parts with the largest rows are a stage of their own, whose outputs are larger too.
+  SortShape spilled_shape = widest_shape;
+  if (is_part_large(shape)) spilled_shape.mean_row_bytes = spilled_shape.max_row_bytes;
+  const double spilled_share = estimate_spilled_share(spilled_shape);
+  const bool is_spilled = spilled_share > 0;
   const auto row_count = static_cast<double>(shape.row_count);
   const double shuffle_bytes = row_count * shape.mean_row_bytes;
   const double part_bytes = row_count * shape.max_row_bytes / counts.part_count;
@@ -502,11 +514,11 @@ JobEstimate SortSizing::estimate_job(uint32_t window_count) const {
   estimate.sample_seconds = seconds_per_row * static_cast<double>(shape.sample_count);
   estimate.scan_count = window_count;
   estimate.scanned_bytes = static_cast<double>(window_count * dataset_.stored_bytes);
-  estimate.temporary_bytes = (is_spilled ? 2 : 1) * shuffle_bytes;
+  estimate.temporary_bytes = (1 + spilled_share) * shuffle_bytes;
   estimate.disk_operation_count =
       estimate_run_count(shuffle_bytes / window_count) * counts.part_count +
       shuffle_bytes / static_cast<double>(RunBuffer::get_write_bytes(get_route_buffers().run_bytes)) +
-      (is_spilled ? 2 * shuffle_bytes / SliceStore::kMaxSliceBytes : 0);
+      2 * spilled_share * shuffle_bytes / SliceStore::kMaxSliceBytes;
   estimate.output_bytes = shuffle_bytes;
   estimate.cpu_seconds = seconds_per_row * row_count;
 

@@ -57,6 +57,8 @@ class SortSizing {
   // Returns the number of runs in the whole cluster, each of which has one extent for each part.
   double estimate_run_count(double shuffle_bytes) const;
   size_t estimate_store_bytes(const SortShape& shape) const;
+  // Returns the share of a part's input that its task writes to disk again.
+  double estimate_spilled_share(const SortShape& shape) const;
   // Returns the rows of a part that fits the memory of `thread_count` threads. The result can be negative.
   double count_fitting_rows(size_t thread_count, uint64_t rows_per_range) const;
   uint64_t choose_rows_per_range() const;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "task/window_scan.h"
 #include "worker/admission_queue.h"
 
 namespace tercet {
@@ -38,6 +39,21 @@ TEST_F(ResidentAdmissionTest, ResidentOutputsDelayNoOtherBatch) {
   add_part_task(3, "b");
   EXPECT_EQ(admit_task(), 2);
   EXPECT_EQ(admit_task(), 3);
+}
+
+TEST(WindowAdmissionTest, WindowScansRunInTurnAndPartsOvertakeThem) {
+  AdmissionQueue queue({.task_bytes = 100}, 2);
+  for (const TaskId id : {1, 2, 3}) {
+    TaskAssignment assignment{.batch_id = "a", .order = id, .thread_count = 1};
+    assignment.attempts = {{.name = {.id = id}, .memory_bytes = 10}};
+    if (id < 3) assignment.attempts[0].function = kWindowScanFunction;
+    queue.add_task(assignment, {});
+  }
+  EXPECT_EQ(queue.admit_task({}), 1);
+  EXPECT_EQ(queue.admit_task({}), 3);
+  EXPECT_EQ(queue.admit_task({}), std::nullopt);
+  queue.remove_task(1, {});
+  EXPECT_EQ(queue.admit_task({}), 2);
 }
 
 }  // namespace
