@@ -11,11 +11,11 @@ namespace cpu_cost {
 
 // Of the workers and the exporter.
 inline constexpr double kSortScanPerWord = 1e-9;
-inline constexpr double kSortPerRow = 70e-9;
+inline constexpr double kSortPerRow = 85e-9;
 inline constexpr double kSortPerWord = 12e-9;
 inline constexpr double kSortMergePerWord = 5e-9;
 // The share of those costs that the routing scan pays.
-inline constexpr double kSortRoutingShare = 0.35;
+inline constexpr double kSortRoutingShare = 0.31;
 // For a key window to open a sorted run, find its blocks and decode a boundary block once more.
 inline constexpr double kWindowPerRun = 150e-6;
 
