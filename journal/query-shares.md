@@ -26,8 +26,9 @@ query's result was compared with that of the idle cluster. The nightly's answers
 | 20 staggered ones, a worker killed | 7.4, 5.9, 6.1 | 24-31, none failed | 0.35-0.42 |
 | The same, the leader killed | 7.6, 5.9, 6.5 | 24-31, none failed | 0.43-0.65 |
 
-**A wrong guess.** I took a task's service time for its cost. But 64 concurrent queries each report the time in which they waited for each other, so
-the first burst left a debt for the rest of that night: hence the p99 of 7 s. A query is now charged at most its part of the wall time, divided among the running queries of its class.
-The table predates that bound.
+**The p99 of 7 s.** Concurrent queries each report the time in which they waited for each other, so I suspected that the first burst was overcharged.
+A query is now charged at most its part of the wall time, divided among the running queries of its class. The table predates that bound.
+One later run had 5M flows, workers of 110 MiB, checked answers, and a host with a load average over 100. The nightly took 1.46 times as long beside the small
+queries, whose p99 was still 7.7 s, so the guess is unconfirmed. The dashboards' p99 was 0.29 s, 1.7 s with a worker killed, and 0.76 s with the leader killed. None failed.
 
 **Left open.** A large query that has started is never paused. It alternates with the batch, and later queries of its class repay the excess.
