@@ -43,15 +43,38 @@ that it listed before it last verified the lock. If it was paused just before it
 Parts have 5 MiB to 5 GiB except the last, and an upload has at most 10,000. A failed condition gives 412, and a concurrent write 409.
 Throttling is 503 `SlowDown`, to be retried with exponential backoff. Only MinIO was run.
 
+## Faults that tests found
+
+- The SDK does not retry an error whose name it does not know, even with status 503. A MinIO that was starting failed 2 of 18 exports with
+  `XMinioServerNotInitialized`. The status now decides too.
+- From reading: a lock's renewal can take effect after its client was killed. A conflict therefore needs two renewals.
+
 ## Speed
 
-The target is 1.25 times the longer of a directory export and a parallel upload, and it is missed. The nightly's sorts ran twice at each size, with
-the cluster and MinIO on the same four cores of an overloaded host:
+The target is 1.25 times the longer of a directory export and a parallel upload, and it is missed. The first figure, 2.8 to 3.7, was for
+the sorts alone, with MinIO on the cluster's cores. `bench/object_storage.py` runs the whole nightly, and gives each side four cores. The host's
+load was 90 to 160 on 32 cores, so wall times are noisy. With 16M flows, on tmpfs and without the oracle:
 
-| Flows | Files | Directory | Upload with pyarrow, 16 threads | Bucket | Bucket, `--distributed` |
-| --- | --- | --- | --- | --- | --- |
-| 1M | 120, 112 MB | 1.08, 0.93 s | 0.89, 0.80 s | 6.21, 3.72 s | 4.30, 4.27 s |
-| 4M | 135, 449 MB | 1.82, 1.54 s | 1.29, 1.84 s | 5.61, 5.17 s | 6.62, 6.81 s |
+| | Wall s | Sender's CPU s | MinIO's CPU s |
+| --- | --- | --- | --- |
+| Directory | 14.6, 22.0, 11.2 | 34.7, 38.2, 27.4 | |
+| Upload with pyarrow, 16 threads | 8.0, 15.2, 9.0 | 5.8, 4.2, 3.9 | 8.6, 8.9, 8.3 |
+| Bucket | 21.3, 27.2, 18.9 | 35.9, 34.2, 30.5 | 12.8, 11.1, 10.5 |
+| Bucket, `--distributed` | 21.9, 21.5, 17.1 | 44.1, 32.0, 29.9 | 13.7, 11.2, 10.1 |
 
-One second is the markers' grace period. The rest was not profiled. The candidates are that sorting and MinIO share the cores, that a file takes
-five writes instead of one, and that the batch's loop takes each job's lock and inventory in turn.
+The medians' ratios are 1.46 and 1.47. One run with 2M flows, where the fixed costs dominate, gave 2.9 and 2.3.
+A trace of every request with 4M flows, in 152 files, shows where the difference comes from.
+
+- No part exists before the first shuffle ends, 2 to 3 s into a run of 11 s. So the roofline is that time, plus the upload, plus the markers' 1 s.
+- There were 2,090 requests, of which 180 carried data. They double MinIO's CPU time at that size, and add a third with 16M flows.
+- The eight encoding threads waited 45 s for requests in total.
+
+| Attempt | Outcome |
+| --- | --- |
+| Up to eight threads per core instead of two, which keep their writers | The client has 16 uploads in flight instead of 8, and a one-core exporter 8 instead of 2. |
+| No `Expect: 100-continue` | One round trip less per write |
+| No read of an object that the listing lacks | 2,030 requests |
+
+Together, but without the exporters' threads, they gave 1.43 and 1.63 against 1.62 and 1.67 in alternating runs with 4M flows. That is within the noise, so
+none was timed alone. They should matter more with a remote server's latency, which was not measured. Not tried: the batch's loop still
+makes about 16 requests per job in turn, for its lock and inventories.
