@@ -40,7 +40,9 @@ disk. All times are simulated estimates without faults; with 8 TB free, the nigh
 | Before; every window had to fit beside the whole night's exports | 3.69 | 16.8 | Not measured |
 | Windows use the space of unwritten exports, 65% instead of 45%, are sized by their own rows, and keep the small sorts in their scans | 2.95 | 7.7 | 3.79 |
 | The batch's statistics start beside its sort, within the sort's margin | 2.75 | 6.9 | 3.77 |
+| [Ordered key windows](ordered-key-windows.md) on full machines, with which 8 TB take 1.89 h | 2.04 | 3.9 | 3.45 |
 
+With faults, the last row becomes 2.23 and 2.33 h for seeds 1 and 2: 1.44 and 1.50 times the disks' time. Seed 3 was stopped unfinished.
 The four changes of the second row were not measured separately. The first row is too low: the old simulation ignored the ledger, which made
 the statistics wait for the end of the sorts. The planner also took an export for 0.75 of its sampled shuffle; the real run has 0.84.
 
