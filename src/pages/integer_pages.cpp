@@ -223,7 +223,7 @@ uint8_t* encode_integers(std::span<const Word> words, WordBounds bounds, Word si
 }
 
 // Writes one repeated run or one bit-packed run.
-uint8_t* encode_indexes(std::span<const Word> words, ByteDictionary& dictionary, uint8_t* output) {
+uint8_t* encode_indexes(std::span<const Word> words, ByteDictionary& dictionary, bool is_aligned, uint8_t* output) {
   alignas(64) std::array<uint8_t, kMaxBlockRowCount> storage;
   const size_t group_count = divide_rounding_up(words.size(), 64);
   const std::span bytes(storage.data(), 64 * group_count);
@@ -239,7 +239,8 @@ uint8_t* encode_indexes(std::span<const Word> words, ByteDictionary& dictionary,
   }
 
   const WordBounds bounds = look_up_indexes(dictionary, bytes);
-  const size_t width = std::bit_width(bounds.maximum | 1);
+  const size_t width = is_aligned ? std::bit_ceil<size_t>(std::bit_width((dictionary.entries.size() - 1) | 1))
+                                  : std::bit_width(bounds.maximum | 1);
   *output++ = static_cast<uint8_t>(width);
   if (bounds.minimum == bounds.maximum) {
     output = write_varint(words.size() << 1, output);
@@ -252,6 +253,13 @@ uint8_t* encode_indexes(std::span<const Word> words, ByteDictionary& dictionary,
   return output + octet_count * width;
 }
 
+void narrow_indexes(std::span<const uint16_t> indexes, uint8_t* output) {
+  const hn::ScalableTag<uint16_t> tag;
+  const hn::Rebind<uint8_t, decltype(tag)> byte_tag;
+  for (size_t row = 0; row < indexes.size(); row += hn::Lanes(tag))
+    hn::StoreU(hn::TruncateTo(byte_tag, hn::LoadN(tag, &indexes[row], indexes.size() - row)), byte_tag, output + row);
+}
+
 }  // namespace tercet::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -260,14 +268,31 @@ namespace tercet {
 
 HWY_EXPORT(encode_integers);
 HWY_EXPORT(encode_indexes);
+HWY_EXPORT(narrow_indexes);
 
 uint8_t* encode_delta_page(std::span<const Word> words, WordBounds bounds, Word sign_bit, size_t bit_count,
                            size_t& max_width, uint8_t* output) {
   return HWY_DYNAMIC_DISPATCH(encode_integers)(words, bounds, sign_bit, bit_count, max_width, output);
 }
 
-uint8_t* encode_dictionary_page(std::span<const Word> words, ByteDictionary& dictionary, uint8_t* output) {
-  return HWY_DYNAMIC_DISPATCH(encode_indexes)(words, dictionary, output);
+uint8_t* encode_dictionary_page(std::span<const Word> words, ByteDictionary& dictionary, bool is_aligned,
+                                uint8_t* output) {
+  return HWY_DYNAMIC_DISPATCH(encode_indexes)(words, dictionary, is_aligned, output);
+}
+
+uint8_t* encode_index_page(std::span<const uint16_t> indexes, size_t entry_count, uint8_t* output) {
+  const size_t index_size = entry_count <= 256 ? 1 : 2;
+  *output++ = 8 * index_size;
+  if (std::equal(indexes.begin() + 1, indexes.end(), indexes.begin()))
+    return std::ranges::copy(view_bytes(indexes).first(index_size), write_varint(indexes.size() << 1, output)).out;
+  const size_t octet_count = divide_rounding_up(indexes.size(), 8);
+  output = write_varint(octet_count << 1 | 1, output);
+  if (index_size == 1) {
+    HWY_DYNAMIC_DISPATCH(narrow_indexes)(indexes, output);
+  } else {
+    std::ranges::copy(view_bytes(indexes), output);
+  }
+  return std::fill_n(output + indexes.size() * index_size, (8 * octet_count - indexes.size()) * index_size, 0);
 }
 
 }  // namespace tercet

@@ -21,7 +21,8 @@ struct OutputColumn {
   size_t get_integer_bit_count() const { return type.get_word_bit_count(0) <= 32 ? 32 : 64; }
   Word get_sign_bit() const { return is_signed() ? Word{1} << (get_integer_bit_count() - 1) : 0; }
   bool has_statistics() const { return type.length <= kMaxStatisticsValueBytes; }
-  bool has_dictionary() const { return is_sign || type.kind == TypeKind::kU8; }
+  bool has_byte_values() const { return is_sign || type.kind == TypeKind::kU8; }
+  bool is_integer_or_address() const { return is_integer() || type.kind == TypeKind::kIp; }
 };
 
 // `has_sign` adds the column `sign`, before the last `trailing_column_count` columns of `schema`.

@@ -30,8 +30,12 @@ struct ByteDictionary {
   }
 };
 
-// Writes `words`, a block's array, in RLE_DICTIONARY, and adds new ones to `dictionary`.
-uint8_t* encode_dictionary_page(std::span<const Word> words, ByteDictionary& dictionary, uint8_t* output);
+// Writes `words`, a block's array, in RLE_DICTIONARY, and adds new ones to `dictionary`. If `is_aligned`, no index
+// straddles two bytes, which suits a Huffman code.
+uint8_t* encode_dictionary_page(std::span<const Word> words, ByteDictionary& dictionary, bool is_aligned,
+                                uint8_t* output);
+// Writes `indexes`, which are below `entry_count`, in RLE_DICTIONARY with one or two whole bytes each.
+uint8_t* encode_index_page(std::span<const uint16_t> indexes, size_t entry_count, uint8_t* output);
 
 // Writes the Snappy stream of the PLAIN encoding of an `ip` column. `scratch` takes 16 bytes per row, plus padding.
 uint8_t* encode_address_page(ColumnWords words, size_t row_count, uint8_t* scratch, uint8_t* output);

@@ -1,6 +1,7 @@
 #include "pages/page_stream.h"
 
 #include "base/hash.h"
+#include "pages/block_encoder.h"
 #include "record/codec.h"
 
 namespace tercet {
@@ -23,17 +24,19 @@ uint64_t compute_checksum(SegmentId id, uint64_t first_row, const FrameHeader& h
 }  // namespace
 
 bool is_page_stream_supported(const Schema& schema) {
-  return std::ranges::all_of(list_output_columns(schema, /*has_sign=*/false), [](const OutputColumn& column) {
-    return column.is_integer() || column.type.kind == TypeKind::kIp;
-  });
+  return std::ranges::all_of(list_output_columns(schema, /*has_sign=*/false), &OutputColumn::is_integer_or_address);
 }
 
-PageStreamWriter::PageStreamWriter(MemoryBudget& budget, SegmentId id, const Schema& schema, bool has_sign, Sink sink)
+PageStreamWriter::PageStreamWriter(MemoryBudget& budget, SegmentId id, const Schema& schema, bool has_sign,
+                                   size_t dictionary_bytes, Sink sink)
     : sign_word_(schema.get_sign_word()),
       sink_(std::move(sink)),
-      encoder_(budget, schema.get_word_count(), list_output_columns(schema, has_sign)),
+      encoder_(std::make_unique<BlockEncoder>(budget, schema.get_word_count(), list_output_columns(schema, has_sign),
+                                              dictionary_bytes)),
       frame_(budget, sizeof(FrameHeader) + BlockEncoder::get_max_list_size(schema.get_word_count())),
       info_{.id = id} {}
+
+PageStreamWriter::~PageStreamWriter() = default;
 
 size_t PageStreamWriter::get_memory_bytes(size_t word_count) {
   return BlockEncoder::kMinMemoryBytes + sizeof(FrameHeader) + BlockEncoder::get_max_list_size(word_count);
@@ -42,7 +45,7 @@ size_t PageStreamWriter::get_memory_bytes(size_t word_count) {
 void PageStreamWriter::append_block(BlockView& block) {
   const size_t row_count = block.get_row_count();
   if (row_count == 0) return;
-  write_frame(row_count, encoder_.encode_block(block, frame_.data() + sizeof(FrameHeader)));
+  write_frame(row_count, encoder_->encode_block(block, frame_.data() + sizeof(FrameHeader)));
   info_.retraction_count += count_zero_words({block.get_words(sign_word_), row_count});
 }
 
@@ -63,6 +66,7 @@ void PageStreamWriter::write_frame(size_t row_count, size_t list_size) {
 
 uint64_t read_page_stream(SegmentId id, const ByteSource& source, PageConsumer& consumer) {
   uint64_t record_count = 0;
+  consumer.start_stream();
   while (true) {
     FrameHeader header;
     source(view_mutable_bytes(std::span(&header, 1)));

@@ -2,10 +2,12 @@
 // while a block is in its cache, and the exporter of a Parquet file only arranges them. It is never stored.
 #pragma once
 
-#include "pages/block_encoder.h"
+#include "pages/page.h"
 #include "storage/segment.h"
 
 namespace tercet {
+
+class BlockEncoder;
 
 // The first 8 bytes of a page stream, which distinguish it from a segment.
 inline constexpr uint64_t kPageStreamMagic = 0x4750544543524554;  // "TERCETPG"
@@ -16,7 +18,10 @@ bool is_page_stream_supported(const Schema& schema);
 
 class PageStreamWriter final : public SegmentEncoder {
  public:
-  PageStreamWriter(MemoryBudget& budget, SegmentId id, const Schema& schema, bool has_sign, Sink sink);
+  PageStreamWriter(MemoryBudget& budget, SegmentId id, const Schema& schema, bool has_sign, size_t dictionary_bytes,
+                   Sink sink);
+  ~PageStreamWriter() override;
+  // Excludes `dictionary_bytes`.
   static size_t get_memory_bytes(size_t word_count);
 
   void append_block(BlockView& block) override;
@@ -27,7 +32,7 @@ class PageStreamWriter final : public SegmentEncoder {
 
   size_t sign_word_;
   Sink sink_;
-  BlockEncoder encoder_;
+  std::unique_ptr<BlockEncoder> encoder_;
   Array<uint8_t> frame_;
   SegmentInfo info_;
 };

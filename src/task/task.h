@@ -47,6 +47,8 @@ class TaskContext {
   // Returns the writer of this task's part of the round's PartOutput `output_index`. The context finishes it. The
   // part's rows must be the same in every attempt.
   virtual BlockWriter& open_part(size_t output_index) = 0;
+  // Lets a later open_part charge `size` more bytes, for dictionaries that make its Parquet pages smaller.
+  virtual void set_part_dictionary_bytes(size_t /*output_index*/, size_t /*size*/) {}
 
   // Returns an unnamed file on the worker's disk.
   virtual File create_spill_file() = 0;

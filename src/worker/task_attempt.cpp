@@ -67,12 +67,14 @@ void describe_failure(const std::exception_ptr& failure, const TaskEnvironment& 
 }
 
 std::unique_ptr<SegmentEncoder> create_part_writer(MemoryBudget& budget, AttemptId attempt_id,
-                                                   const PartAssignment& part, SegmentEncoder::Sink sink) {
+                                                   const PartAssignment& part, size_t dictionary_bytes,
+                                                   SegmentEncoder::Sink sink) {
   const PartLayout& layout = part.layout;
   // The exporter offsets ranks and divides partitions, so it needs their words.
   if (!part.placement && !layout.has_rank && layout.partition_levels.empty() &&
       is_page_stream_supported(layout.schema)) {
-    return std::make_unique<PageStreamWriter>(budget, attempt_id, layout.schema, layout.has_sign, std::move(sink));
+    return std::make_unique<PageStreamWriter>(budget, attempt_id, layout.schema, layout.has_sign, dictionary_bytes,
+                                              std::move(sink));
   }
   const SegmentId id = part.placement ? part.placement->id : attempt_id;
   return std::make_unique<SegmentWriter>(budget, id, layout.schema.get_word_count(), /*has_sample=*/false,
@@ -213,16 +215,21 @@ SegmentEncoder& TaskAttempt::open_part(size_t output_index) {
   check_invariant(output_index < parts_.size(), "this round has no part output {}", output_index);
   OpenPart& part = parts_[output_index];
   if (!part.writer) {
-    part.writer =
-        create_part_writer(budget_, assignment_.name.id, task_.parts[output_index], [this, &part](ByteSpan bytes) {
-          check_cancelled();
-          part.file->append_bytes(bytes);
-          work_count_ += bytes.size();
-        });
+    part.writer = create_part_writer(budget_, assignment_.name.id, task_.parts[output_index], part.dictionary_bytes,
+                                     [this, &part](ByteSpan bytes) {
+                                       check_cancelled();
+                                       part.file->append_bytes(bytes);
+                                       work_count_ += bytes.size();
+                                     });
     if (const PartAssignment& assignment = task_.parts[output_index]; assignment.needs_checksum)
       part.writer = std::make_unique<ChecksummingEncoder>(std::move(part.writer), assignment.word_count, part.checksum);
   }
   return *part.writer;
+}
+
+void TaskAttempt::set_part_dictionary_bytes(size_t output_index, size_t size) {
+  const std::scoped_lock lock(mutex_);
+  parts_.at(output_index).dictionary_bytes = size;
 }
 
 File TaskAttempt::create_spill_file() { return File::create_temporary(environment_.disks.choose_scratch_directory()); }

@@ -63,6 +63,7 @@ class TaskAttempt final : public TaskContext {
   std::unique_ptr<ChunkReader> open_input(StageId stage, std::span<const PartitionRange> ranges) override;
   ChunkWriter& open_output() override { return output_writer_->open_writer(); }
   SegmentEncoder& open_part(size_t output_index) override;
+  void set_part_dictionary_bytes(size_t output_index, size_t size) override;
   File create_spill_file() override;
   void record_spilled_bytes(JobIndex job, uint64_t size) override;
   std::unique_ptr<SummaryTransport> open_summary_transport() override;
@@ -71,6 +72,7 @@ class TaskAttempt final : public TaskContext {
   struct OpenPart {
     std::shared_ptr<PartBuffer> file;
     std::unique_ptr<SegmentEncoder> writer;
+    size_t dictionary_bytes = 0;
     uint64_t checksum = 0;
   };
   void wait_for_input_permit();

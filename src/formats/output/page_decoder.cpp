@@ -5,6 +5,8 @@
 #include <snappy.h>
 #include <zstd.h>
 
+#include <ranges>
+
 #include "pages/block_encoder.h"
 #include "record/value.h"
 
@@ -18,25 +20,45 @@ void check_page(bool is_valid, const Page& page) {
 }
 
 template <class Physical>
-std::unique_ptr<parquet::TypedDecoder<Physical>> create_decoder(PageKind kind, ByteSpan dictionary) {
-  if (kind == PageKind::kDelta) return parquet::MakeTypedDecoder<Physical>(parquet::Encoding::DELTA_BINARY_PACKED);
-  auto plain_decoder = parquet::MakeTypedDecoder<Physical>(parquet::Encoding::PLAIN);
-  if (kind == PageKind::kPlain) return plain_decoder;
-  plain_decoder->SetData(dictionary.size() / sizeof(typename Physical::c_type), dictionary.data(), dictionary.size());
-  auto decoder = parquet::MakeDictDecoder<Physical>();
-  decoder->SetDict(plain_decoder.get());
-  return decoder;
-}
-
-template <class Physical>
-void decode_integers(const Page& page, ByteSpan dictionary, Word sign_bit, Word* words) {
+void decode_integers(const Page& page, ByteSpan content, Word sign_bit, std::span<Word> words) {
   using Value = typename Physical::c_type;
   std::array<Value, kMaxBlockRowCount> values;
-  const auto decoder = create_decoder<Physical>(page.kind, dictionary);
-  decoder->SetData(page.value_count, page.bytes.data(), page.size);
-  check_page(std::cmp_equal(decoder->Decode(values.data(), page.value_count), page.value_count), page);
-  for (const Value value : std::span(values).first(page.value_count)) {
-    *words++ = static_cast<std::make_unsigned_t<Value>>(value) ^ sign_bit;
+  const auto decoder = parquet::MakeTypedDecoder<Physical>(
+      page.kind == PageKind::kDelta ? parquet::Encoding::DELTA_BINARY_PACKED : parquet::Encoding::PLAIN);
+  decoder->SetData(page.value_count, content.data(), content.size());
+  for (const auto batch : std::views::chunk(words, values.size())) {
+    check_page(std::cmp_equal(decoder->Decode(values.data(), batch.size()), batch.size()), page);
+    for (size_t row = 0; Word& word : batch) word = static_cast<std::make_unsigned_t<Value>>(values[row++]) ^ sign_bit;
+  }
+}
+
+void decode_integer_page(const OutputColumn& column, const Page& page, ByteSpan content, std::span<Word> words) {
+  const auto decode =
+      column.get_integer_bit_count() == 32 ? decode_integers<parquet::Int32Type> : decode_integers<parquet::Int64Type>;
+  try {
+    decode(page, content, column.get_sign_bit(), words);
+  } catch (const parquet::ParquetException&) {
+    check_page(false, page);
+  }
+  if (!column.is_sign) return;
+  for (Word& word : words) word = decode_i32(word) > 0 ? 1 : 0;
+}
+
+// BlockEncoder writes one repeated or bit-packed run. `content` is padded.
+void look_up_entries(const Page& page, ByteSpan content, std::span<const Word> dictionary, size_t word_count,
+                     Word* words, size_t stride) {
+  check_page(content.size() >= 3 && content[0] <= 16, page);
+  const size_t width = content[0];
+  const size_t step = content[1] % 2 == 0 ? 0 : width;
+  const ByteSpan indexes = content.subspan(content[1] < 0x80 ? 2 : 3);
+  check_page(std::max(page.value_count * step, width) <= 8 * indexes.size(), page);
+  for (size_t row = 0, row_count = page.value_count; row < row_count; ++row) {
+    uint32_t bits = 0;
+    std::memcpy(&bits, indexes.data() + row * step / 8, sizeof(bits));
+    const size_t first_word = (bits >> row * step % 8 & ((1U << width) - 1)) * word_count;
+    if (first_word >= dictionary.size()) check_page(false, page);
+    words[row] = dictionary[first_word];
+    if (word_count == 2) words[row + stride] = dictionary[first_word + 1];
   }
 }
 
@@ -69,25 +91,33 @@ bool try_decode_plain_value(const OutputColumn& column, std::string_view bytes, 
   return true;
 }
 
-void ColumnDecoder::decode_page(const OutputColumn& column, const Page& page, ByteSpan dictionary, Block& block,
-                                size_t first_row) {
+void ColumnDecoder::extend_dictionary(const OutputColumn& column, std::span<const Page> pages,
+                                      std::vector<Word>& dictionary) {
+  for (const Page& page : pages) {
+    check_page(column.is_integer_or_address() && page.value_count <= ValueDictionary::kMaxCapacity, page);
+    const size_t word_count = page.value_count * column.type.get_word_count();
+    dictionary.resize(dictionary.size() + word_count);
+    const std::span words = std::span(dictionary).last(word_count);
+    const std::string_view plain = decompress_page(page, words.size_bytes());
+    if (column.is_integer()) {
+      decode_integer_page(column, page, view_bytes(plain), words);
+      continue;
+    }
+    check_page(plain.size() == words.size_bytes(), page);
+    for (size_t word = 0; word < word_count; word += 2) decode_address(plain.substr(8 * word), &words[word], 1);
+  }
+}
+
+void ColumnDecoder::decode_page(const OutputColumn& column, const Page& page, std::span<const Word> dictionary,
+                                Block& block, size_t first_row) {
   check_page(first_row + page.value_count <= block.get_capacity(), page);
   const std::span words(block.get_mutable_words(column.first_word) + first_row, page.value_count);
-  if (column.is_integer()) {
-    const auto decode = column.get_integer_bit_count() == 32 ? decode_integers<parquet::Int32Type>
-                                                             : decode_integers<parquet::Int64Type>;
-    try {
-      decode(page, dictionary, column.get_sign_bit(), words.data());
-    } catch (const parquet::ParquetException&) {
-      check_page(false, page);
-    }
-    if (!column.is_sign) return;
-    for (Word& word : words) word = decode_i32(word) > 0 ? 1 : 0;
-    return;
-  }
   const TypeKind kind = column.type.kind;
   const size_t stride = block.get_stride();
-  std::string_view plain = decompress_page(page, words.size_bytes() * column.type.get_word_count());
+  std::string_view plain = decompress_page(page, BlockEncoder::get_max_list_size(block.get_word_count()));
+  if (page.kind == PageKind::kIndexes)
+    return look_up_entries(page, view_bytes(plain), dictionary, column.type.get_word_count(), words.data(), stride);
+  if (column.is_integer()) return decode_integer_page(column, page, view_bytes(plain), words);
   if (kind == TypeKind::kIp) {
     check_page(plain.size() == 16 * words.size(), page);
     for (size_t row = 0; row < words.size(); ++row) decode_address({&plain[16 * row], 16}, &words[row], stride);
@@ -105,21 +135,23 @@ void ColumnDecoder::decode_page(const OutputColumn& column, const Page& page, By
 
 std::string_view ColumnDecoder::decompress_page(const Page& page, size_t max_size) {
   check_page(page.uncompressed_size <= max_size, page);
-  plain_.resize(page.uncompressed_size);
+  if (page.codec == PageCodec::kNone) return view_text(page.bytes);
+  plain_.resize(std::max(plain_.size(), page.uncompressed_size + kArrayPaddingBytes));
+  const size_t plain_size = page.uncompressed_size;
   if (page.codec == PageCodec::kZstd) {
     thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
     if (context == nullptr) throw std::bad_alloc();
     check_page(
-        ZSTD_decompressDCtx(context.get(), plain_.data(), plain_.size(), page.bytes.data(), page.size) == plain_.size(),
+        ZSTD_decompressDCtx(context.get(), plain_.data(), plain_size, page.bytes.data(), page.size) == plain_size,
         page);
   } else {
     const char* const input = view_text(page.bytes).data();
     size_t size = 0;
-    check_page(snappy::GetUncompressedLength(input, page.size, &size) && size == plain_.size() &&
+    check_page(snappy::GetUncompressedLength(input, page.size, &size) && size == plain_size &&
                    snappy::RawUncompress(input, page.size, plain_.data()),
                page);
   }
-  return plain_;
+  return {plain_.data(), plain_size};
 }
 
 PageDecoder::PageDecoder(std::vector<OutputColumn> columns, size_t word_count, std::function<void(BlockView&)> consume)
@@ -131,12 +163,11 @@ PageDecoder::PageDecoder(std::vector<OutputColumn> columns, size_t word_count, s
 
 void PageDecoder::finish_page_list(size_t size) {
   const ByteSpan list(list_.data(), size);
-  // A dictionary follows the first page that needs it.
-  visit_pages(list, columns_.size(), [&](const Page& page) {
-    if (page.kind == PageKind::kDictionary) dictionaries_[page.column].assign_range(page.bytes);
-  });
   std::vector<size_t> row_counts(columns_.size());
   visit_pages(list, columns_.size(), [&](const Page& page) {
+    if (page.kind == PageKind::kDictionary)
+      decoder_.extend_dictionary(columns_[page.column], {&page, 1}, dictionaries_[page.column]);
+    if (page.kind == PageKind::kRowGroupEnd) start_stream();
     if (page.kind >= PageKind::kDictionary) return;
     decoder_.decode_page(columns_[page.column], page, dictionaries_[page.column], block_, row_counts[page.column]);
     row_counts[page.column] += page.value_count;

@@ -34,6 +34,7 @@ class SourceGroup final : public BlockView {
   // The sign, which is the last column, has one page per block.
   void set_chunks(std::vector<ColumnChunk> chunks) {
     chunks_ = std::move(chunks);
+    dictionaries_ = std::vector<std::vector<Word>>(chunks_.size());
     decoded_indexes_.assign(chunks_.size(), SIZE_MAX);
     page_offsets_.assign(chunks_.size(), {0});
     for (const auto& [chunk, offsets] : std::views::zip(chunks_, page_offsets_)) {
@@ -64,17 +65,29 @@ class SourceGroup final : public BlockView {
     const size_t column = column_indexes_[word];
     if (std::exchange(decoded_indexes_[column], block_index_) != block_index_) {
       for (size_t row = 0; const Page& page : get_pages(column)) {
-        decoder_.decode_page(columns_[column], page, chunks_[column].dictionary.bytes, block_, row);
+        decoder_.decode_page(columns_[column], page, decode_dictionary(column), block_, row);
         row += page.value_count;
       }
     }
     return block_.get_words(word);
   }
 
+  std::span<const std::vector<Word>> decode_dictionaries() {
+    for (size_t column = 0; column < columns_.size(); ++column) decode_dictionary(column);
+    return dictionaries_;
+  }
+
  private:
+  std::span<const Word> decode_dictionary(size_t column) {
+    if (dictionaries_[column].empty())
+      decoder_.extend_dictionary(columns_[column], chunks_[column].dictionary_pages, dictionaries_[column]);
+    return dictionaries_[column];
+  }
+
   std::span<const OutputColumn> columns_;
   std::vector<size_t> column_indexes_;  // By word.
   std::vector<ColumnChunk> chunks_;
+  std::vector<std::vector<Word>> dictionaries_;
   std::vector<std::vector<size_t>> page_offsets_;  // By column, then by block.
   size_t block_index_ = 0;
   std::vector<size_t> decoded_indexes_;  // The block that `block_` holds of each column.
@@ -85,20 +98,22 @@ class SourceGroup final : public BlockView {
 // Builds the new file's row groups from copied and from encoded blocks.
 class GroupBuilder {
  public:
-  GroupBuilder(std::span<const OutputColumn> columns, size_t word_count, RowGroupWriter& writer)
+  GroupBuilder(std::span<const OutputColumn> columns, size_t word_count, SourceGroup& source, RowGroupWriter& writer)
       : columns_(columns),
+        source_(source),
         writer_(writer),
         chunks_(columns.size()),
-        dictionaries_(columns.size()),
         codecs_(columns.size()),
         extremes_(columns.size()),
-        encoder_(get_unlimited_budget(), word_count, columns),
+        encoder_(get_unlimited_budget(), word_count, columns, kMaxDictionaryBytes),
         lists_(get_unlimited_budget(), kMaxMergedGroupBytes + BlockEncoder::get_max_list_size(word_count)),
         block_(get_unlimited_budget(), word_count) {}
 
-  void start_group(std::span<const ColumnChunk> source_chunks) {
-    for (const auto& [index, chunk] : std::views::enumerate(source_chunks)) {
-      dictionaries_[index].assign_range(chunk.dictionary.bytes);
+  void start_group() {
+    is_encoder_started_ = false;
+    added_entries_.clear();
+    for (const auto& [index, chunk] : std::views::enumerate(source_.get_chunks())) {
+      chunks_[index].dictionary_pages = chunk.dictionary_pages;
       codecs_[index] = chunk.data_pages.front().codec;
       for (const bool is_greatest : {false, true}) {
         Extreme& extreme = extremes_[index][is_greatest];
@@ -131,12 +146,14 @@ class GroupBuilder {
 
   void encode_block(BlockView& block) {
     start_block(block.get_row_count());
-    encoder_.continue_row_group(dictionaries_, codecs_);
+    if (!std::exchange(is_encoder_started_, true)) encoder_.continue_row_group(source_.decode_dictionaries(), codecs_);
     const ByteSpan list = lists_.subspan(lists_size_, encoder_.encode_block(block, &lists_[lists_size_]));
     lists_size_ += list.size();
     size_ += list.size();
     visit_pages(list, columns_.size(), [&](const Page& page) {
-      if (page.kind == PageKind::kDictionary) dictionaries_[page.column].assign_range(page.bytes);
+      if (page.kind == PageKind::kDictionary)
+        chunks_[page.column].dictionary_pages.push_back(
+            {page, added_entries_.emplace_back(std::from_range, page.bytes)});
       if (page.kind < PageKind::kDictionary) chunks_[page.column].data_pages.push_back(page);
     });
   }
@@ -145,10 +162,6 @@ class GroupBuilder {
     if (row_count_ == 0) return;
     std::vector<std::vector<Word>> bounds(columns_.size());
     for (size_t column = 0; column < columns_.size(); ++column) {
-      const auto size = static_cast<uint32_t>(dictionaries_[column].size());
-      chunks_[column].dictionary = {
-          {.kind = PageKind::kDictionary, .value_count = size / 4, .size = size, .uncompressed_size = size},
-          dictionaries_[column]};
       if (!columns_[column].has_statistics()) continue;
       for (const bool is_greatest : {false, true}) bounds[column].append_range(compute_extreme(column, is_greatest));
       chunks_[column].bounds = view_bytes(bounds[column]);
@@ -182,9 +195,11 @@ class GroupBuilder {
     std::vector<const Word*> words(column.type.get_word_count());
     for (size_t offset = 0; offset < words.size(); ++offset)
       words[offset] = block_.get_words(column.first_word + offset);
+    std::vector<Word> dictionary;
+    decoder_.extend_dictionary(column, chunks_[column_index].dictionary_pages, dictionary);
     std::vector<Word> extreme;
     for (const Page& page : chunks_[column_index].data_pages) {
-      decoder_.decode_page(column, page, dictionaries_[column_index], block_, 0);
+      decoder_.decode_page(column, page, dictionary, block_, 0);
       const size_t row = find_extreme_row(words, page.value_count, is_greatest);
       load_value(column, [&](size_t word) { return block_.get_words(word)[row]; });
       if (extreme.empty() || (is_greatest ? value_ > extreme : value_ < extreme)) extreme = value_;
@@ -194,16 +209,18 @@ class GroupBuilder {
   }
 
   std::span<const OutputColumn> columns_;
+  SourceGroup& source_;
   RowGroupWriter& writer_;
-  // All four by column.
+  // All three by column.
   std::vector<ColumnChunk> chunks_;
-  std::vector<Bytes> dictionaries_;
   std::vector<PageCodec> codecs_;
   std::vector<std::array<Extreme, 2>> extremes_;
   size_t size_ = 0;
   size_t row_count_ = 0;
   BlockEncoder encoder_;
-  ScratchArray<uint8_t> lists_;  // Of the encoded blocks.
+  bool is_encoder_started_ = false;   // For the source's current row group.
+  std::vector<Bytes> added_entries_;  // Dictionary pages, which outlast a split of the row group.
+  ScratchArray<uint8_t> lists_;       // Of the encoded blocks.
   size_t lists_size_ = 0;
   ColumnDecoder decoder_;
   Block block_;
@@ -217,7 +234,7 @@ class FileMerger {
       : order_words_(order_words),
         rows_(rows),
         source_(columns, order_words.size()),
-        group_(columns, order_words.size(), writer),
+        group_(columns, order_words.size(), source_, writer),
         merged_(get_unlimited_budget(), order_words.size(), get_block_capacity(order_words.size()),
                 std::bind_front(&GroupBuilder::encode_block, &group_)),
         row_indexes_(get_unlimited_budget(), kMaxBlockRowCount) {
@@ -227,7 +244,7 @@ class FileMerger {
   // A row belongs to the first block that does not end below it, or else to the file's last block.
   void merge_group(std::vector<ColumnChunk> chunks, bool is_last_group) {
     source_.set_chunks(std::move(chunks));
-    group_.start_group(source_.get_chunks());
+    group_.start_group();
     const size_t block_count = source_.get_block_count();
     const size_t final_index = is_last_group ? block_count - 1 : block_count;
     const auto ends_below_row = [&](size_t index) {

@@ -94,7 +94,7 @@ void RowGroupReader::read_footer(std::span<const OutputColumn> columns) {
     for (const OutputColumn& column : columns) {
       const auto chunk = row_group->ColumnChunk(static_cast<int>(locations.size()));
       const uint64_t data_offset = chunk->data_page_offset();
-      const uint64_t offset = column.has_dictionary() ? chunk->dictionary_page_offset() : data_offset;
+      const uint64_t offset = chunk->has_dictionary_page() ? chunk->dictionary_page_offset() : data_offset;
       check_format(offset >= end_offset, "column chunk");
       end_offset = offset + chunk->total_compressed_size();
       check_format(offset <= data_offset && data_offset < end_offset && end_offset < file_size, "column chunk");
@@ -111,7 +111,7 @@ ColumnChunk RowGroupReader::parse_chunk(ByteSpan bytes, uint16_t column, const C
     page.column = column;
     page.codec = location.codec;
     page.bytes = std::exchange(bytes, bytes.subspan(page.size)).first(page.size);
-    (page.kind == PageKind::kDictionary ? chunk.dictionary : chunk.data_pages.emplace_back()) = page;
+    (page.kind == PageKind::kDictionary ? chunk.dictionary_pages : chunk.data_pages).push_back(page);
   }
   check_format(!chunk.data_pages.empty(), "column chunk");
   return chunk;

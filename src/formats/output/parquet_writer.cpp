@@ -13,14 +13,11 @@
 
 #include "formats/output/output_file.h"
 #include "pages/block_encoder.h"
+#include "pages/zstd_frame.h"
 #include "record/value.h"
 
 namespace tercet {
 namespace {
-
-struct ColumnState : OutputColumn {
-  PageCodec codec = PageCodec::kNone;
-};
 
 // What the footer needs of a column chunk. libparquet's own description is about ten times as large.
 struct ChunkSummary {
@@ -29,22 +26,12 @@ struct ChunkSummary {
   int64_t size = 0;
   int64_t uncompressed_size = 0;
   int32_t row_count = 0;
-  int32_t plain_page_count = 0;
-  int32_t encoded_page_count = 0;  // Data pages of dictionary indexes or deltas.
-  std::vector<Word> bounds;        // The minimum's words, then the maximum's; empty without statistics.
+  std::array<int32_t, std::to_underlying(PageKind::kDictionary)> data_page_counts{};  // By kind.
+  PageCodec codec = PageCodec::kNone;
+  std::vector<Word> bounds;  // The minimum's words, then the maximum's; empty without statistics.
 };
 
-std::map<parquet::Encoding::type, int32_t> count_data_pages(const ColumnState& column, const ChunkSummary& chunk) {
-  using enum parquet::Encoding::type;
-  std::map<parquet::Encoding::type, int32_t> counts;
-  if (chunk.plain_page_count > 0) counts[PLAIN] = chunk.plain_page_count;
-  if (chunk.encoded_page_count > 0) {
-    counts[column.has_dictionary() ? RLE_DICTIONARY : DELTA_BINARY_PACKED] = chunk.encoded_page_count;
-  }
-  return counts;
-}
-
-parquet::schema::NodePtr make_schema_node(const ColumnState& column) {
+parquet::schema::NodePtr make_schema_node(const OutputColumn& column) {
   using parquet::LogicalType;
   const auto make_node = [&](std::shared_ptr<const LogicalType> logical_type, parquet::Type::type type, int size = -1) {
     return parquet::schema::PrimitiveNode::Make(column.name, parquet::Repetition::REQUIRED, std::move(logical_type),
@@ -70,7 +57,7 @@ parquet::schema::NodePtr make_schema_node(const ColumnState& column) {
 }
 
 // Returns a value's PLAIN encoding, without the length of a string.
-std::string encode_statistics_value(const ColumnState& column, std::span<const Word> words) {
+std::string encode_statistics_value(const OutputColumn& column, std::span<const Word> words) {
   if (column.is_integer()) {
     const Word value = words[0] ^ column.get_sign_bit();
     return {reinterpret_cast<const char*>(&value), column.get_integer_bit_count() / 8};
@@ -82,7 +69,7 @@ std::string encode_statistics_value(const ColumnState& column, std::span<const W
   return {bytes.data() + (column.type.kind == TypeKind::kString ? sizeof(uint32_t) : 0), end};
 }
 
-parquet::EncodedStatistics encode_statistics(const ColumnState& column, std::span<const Word> bounds) {
+parquet::EncodedStatistics encode_statistics(const OutputColumn& column, std::span<const Word> bounds) {
   parquet::EncodedStatistics statistics;
   statistics.set_null_count(0);
   // Parquet's bounds cannot describe NaN.
@@ -101,8 +88,16 @@ parquet::Encoding::type get_encoding(PageKind kind) {
   return kind == PageKind::kIndexes ? parquet::Encoding::RLE_DICTIONARY : parquet::Encoding::PLAIN;
 }
 
+std::map<parquet::Encoding::type, int32_t> count_data_pages(const ChunkSummary& chunk) {
+  std::map<parquet::Encoding::type, int32_t> counts;
+  for (const auto [kind, count] : std::views::enumerate(chunk.data_page_counts)) {
+    if (count > 0) counts[get_encoding(static_cast<PageKind>(kind))] = count;
+  }
+  return counts;
+}
+
 // Writes a PageHeader in Thrift's compact protocol.
-uint8_t* write_page_header(const Page& page, uint8_t* output) {
+uint8_t* write_page_header(const PageDescriptor& page, uint8_t* output) {
   const auto type =
       page.kind == PageKind::kDictionary ? parquet::PageType::DICTIONARY_PAGE : parquet::PageType::DATA_PAGE;
   const auto write_next_field = [&](int64_t value) {
@@ -111,7 +106,7 @@ uint8_t* write_page_header(const Page& page, uint8_t* output) {
   };
   write_next_field(type);
   write_next_field(page.uncompressed_size);
-  write_next_field(page.bytes.size());
+  write_next_field(page.size);
   // A struct: field 5, data_page_header, or field 7, dictionary_page_header.
   *output++ = type == parquet::PageType::DATA_PAGE ? 0x2C : 0x4C;
   write_next_field(page.value_count);
@@ -139,15 +134,17 @@ class ParquetFile final : public RowGroupWriter {
   }
 
   void append_row_group(std::span<const ColumnChunk> chunks) override {
-    for (const auto& [column, pages] : std::views::zip(columns_, chunks)) {
+    for (const ColumnChunk& pages : chunks) {
       ChunkSummary& chunk = chunks_.emplace_back(file_.get_size());
-      if (column.has_dictionary()) write_page(pages.dictionary, chunk);
+      if (std::ranges::contains(pages.data_pages, PageKind::kIndexes, &Page::kind))
+        write_dictionary(pages.dictionary_pages, chunk);
       chunk.data_offset = file_.get_size();
       for (const Page& page : pages.data_pages) {
-        write_page(page, chunk);
-        column.codec = page.codec;
+        start_page(page, chunk);
+        file_.append_bytes(page.bytes);
+        chunk.codec = page.codec;
         chunk.row_count += page.value_count;
-        ++(page.kind == PageKind::kPlain ? chunk.plain_page_count : chunk.encoded_page_count);
+        ++chunk.data_page_counts.at(std::to_underlying(page.kind));
       }
       chunk.bounds.resize(divide_rounding_up(pages.bounds.size(), sizeof(Word)));
       std::ranges::copy(pages.bounds, view_mutable_bytes(chunk.bounds).begin());
@@ -160,50 +157,76 @@ class ParquetFile final : public RowGroupWriter {
   }
 
  private:
-  void write_page(const Page& page, ChunkSummary& chunk) {
+  void start_page(const PageDescriptor& page, ChunkSummary& chunk) {
     std::array<uint8_t, 64> buffer;
     const ByteSpan header(buffer.data(), write_page_header(page, buffer.data()));
     file_.append_bytes(header);
-    file_.append_bytes(page.bytes);
-    chunk.size += header.size() + page.bytes.size();
+    chunk.size += header.size() + page.size;
     chunk.uncompressed_size += header.size() + page.uncompressed_size;
+  }
+
+  void write_dictionary(std::span<const Page> pages, ChunkSummary& chunk) {
+    const bool is_frame = std::ranges::contains(pages, PageCodec::kZstd, &Page::codec);
+    PageDescriptor joined{.kind = PageKind::kDictionary};
+    std::array<uint8_t, kZstdFrameHeaderSize> frame_header{};
+    std::vector<ByteSpan> pieces;
+    if (is_frame) pieces.emplace_back(frame_header);
+    for (const Page& page : pages) {
+      pieces.push_back(is_frame ? get_zstd_blocks(page.bytes) : page.bytes);
+      joined.value_count += page.value_count;
+      joined.uncompressed_size += page.uncompressed_size;
+    }
+    if (is_frame) pieces.emplace_back(kZstdFrameEnd);
+    write_zstd_frame_header(joined.uncompressed_size, frame_header.data());
+    for (const ByteSpan piece : pieces) joined.size += piece.size();
+    start_page(joined, chunk);
+    for (const ByteSpan piece : pieces) file_.append_bytes(piece);
+  }
+
+  // Returns the metadata of a file with only the row group of `chunks`, or with none. libparquet takes the codecs from
+  // the properties of a file.
+  std::unique_ptr<parquet::FileMetaData> describe_row_group(std::span<const ChunkSummary> chunks) const {
+    parquet::WriterProperties::Builder properties;
+    properties.created_by("tercet version " TERCET_VERSION " (build 0)");
+    for (const auto& [column, chunk] : std::views::zip(columns_, chunks)) {
+      if (chunk.codec == PageCodec::kSnappy) properties.compression(column.name, parquet::Compression::SNAPPY);
+      if (chunk.codec == PageCodec::kZstd) properties.compression(column.name, parquet::Compression::ZSTD);
+    }
+    const auto metadata = parquet::FileMetaDataBuilder::Make(&descriptor_, properties.build());
+    if (chunks.empty()) return metadata->Finish();
+    parquet::RowGroupMetaDataBuilder* const row_group = metadata->AppendRowGroup();
+    row_group->set_num_rows(chunks[0].row_count);
+    int64_t total_size = 0;
+    for (const auto& [column, chunk] : std::views::zip(columns_, chunks)) {
+      const bool has_dictionary = chunk.data_offset > chunk.offset;
+      std::map<parquet::Encoding::type, int32_t> dictionary_page_counts;
+      if (has_dictionary) dictionary_page_counts[parquet::Encoding::PLAIN] = 1;
+      parquet::ColumnChunkMetaDataBuilder* const builder = row_group->NextColumnChunk();
+      builder->SetStatistics(encode_statistics(column, chunk.bounds));
+      builder->Finish(chunk.row_count, has_dictionary ? chunk.offset : 0, -1, chunk.data_offset, chunk.size,
+                      chunk.uncompressed_size, has_dictionary, false, dictionary_page_counts, count_data_pages(chunk));
+      total_size += chunk.uncompressed_size;
+    }
+    row_group->Finish(total_size);
+    return metadata->Finish();
   }
 
   std::shared_ptr<arrow::Buffer> encode_footer() const {
     // A large file's metadata takes tens of MiB, so only one writer at a time builds it.
     static std::mutex mutex;
     const std::lock_guard lock(mutex);
-    parquet::WriterProperties::Builder properties;
-    properties.created_by("tercet version " TERCET_VERSION " (build 0)");
-    for (const ColumnState& column : columns_) {
-      if (column.codec == PageCodec::kSnappy) properties.compression(column.name, parquet::Compression::SNAPPY);
-      if (column.codec == PageCodec::kZstd) properties.compression(column.name, parquet::Compression::ZSTD);
-    }
-    const auto metadata = parquet::FileMetaDataBuilder::Make(&descriptor_, properties.build());
-    for (auto chunk = chunks_.begin(); chunk != chunks_.end();) {
-      parquet::RowGroupMetaDataBuilder* const row_group = metadata->AppendRowGroup();
-      row_group->set_num_rows(chunk->row_count);
-      int64_t total_size = 0;
-      for (const ColumnState& column : columns_) {
-        std::map<parquet::Encoding::type, int32_t> dictionary_page_counts;
-        if (column.has_dictionary()) dictionary_page_counts[parquet::Encoding::PLAIN] = 1;
-        parquet::ColumnChunkMetaDataBuilder* const builder = row_group->NextColumnChunk();
-        builder->SetStatistics(encode_statistics(column, chunk->bounds));
-        builder->Finish(chunk->row_count, column.has_dictionary() ? chunk->offset : 0, -1, chunk->data_offset,
-                        chunk->size, chunk->uncompressed_size, column.has_dictionary(), false, dictionary_page_counts,
-                        count_data_pages(column, *chunk));
-        total_size += chunk++->uncompressed_size;
-      }
-      row_group->Finish(total_size);
-    }
+    std::unique_ptr<parquet::FileMetaData> metadata =
+        describe_row_group(std::views::take(std::span(chunks_), columns_.size()));
+    for (size_t first = columns_.size(); first < chunks_.size(); first += columns_.size())
+      metadata->AppendRowGroups(*describe_row_group(std::span(chunks_).subspan(first, columns_.size())));
     PARQUET_ASSIGN_OR_THROW(const auto stream,
                             arrow::io::BufferOutputStream::Create(4 * kKiB, arrow::system_memory_pool()));
-    parquet::WriteFileMetaData(*metadata->Finish(), stream.get());
+    parquet::WriteFileMetaData(*metadata, stream.get());
     PARQUET_ASSIGN_OR_THROW(auto footer, stream->Finish());
     return footer;
   }
 
-  std::vector<ColumnState> columns_;
+  std::vector<OutputColumn> columns_;
   parquet::SchemaDescriptor descriptor_;
   std::vector<ChunkSummary> chunks_;  // By row group, then by column.
   OutputFile file_;
@@ -214,11 +237,11 @@ class ParquetWriter final : public RecordWriter, PageConsumer {
   ParquetWriter(const std::vector<OutputColumn>& columns, size_t word_count)
       : file_(columns),
         chunks_(columns.size()),
-        encoder_(get_unlimited_budget(), word_count, columns),
+        encoder_(get_unlimited_budget(), word_count, columns, kWriterDictionaryBytes),
         lists_(get_unlimited_budget(), kRowGroupBytes + BlockEncoder::get_max_list_size(word_count)) {}
 
   void open_file(const FileDestination& destination) override {
-    encoder_.start_file();
+    encoder_.start_row_group();
     reset_row_group();
     file_.open_file(destination);
   }
@@ -246,7 +269,7 @@ class ParquetWriter final : public RecordWriter, PageConsumer {
         file_.append_row_group(chunks_);
         reset_row_group();
       } else if (page.kind == PageKind::kDictionary) {
-        chunk.dictionary = page;
+        chunk.dictionary_pages.push_back(page);
       } else if (page.kind == PageKind::kBounds) {
         chunk.bounds = page.bytes;
       } else {
@@ -256,7 +279,10 @@ class ParquetWriter final : public RecordWriter, PageConsumer {
   }
 
   void reset_row_group() {
-    for (ColumnChunk& chunk : chunks_) chunk.data_pages.clear();
+    for (ColumnChunk& chunk : chunks_) {
+      chunk.data_pages.clear();
+      chunk.dictionary_pages.clear();
+    }
     lists_size_ = 0;
   }
 

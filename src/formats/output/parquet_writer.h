@@ -5,11 +5,14 @@
 
 namespace tercet {
 
+// With the buffers of the page lists and of the file, this is within kRecordWriterMemoryBytes.
+inline constexpr size_t kWriterDictionaryBytes = 3 * kMiB;
+
 // One column of a row group. It owns no bytes.
 struct ColumnChunk {
   std::vector<Page> data_pages;
-  Page dictionary;
-  ByteSpan bounds;  // As in a page of kind kBounds; empty without statistics.
+  std::vector<Page> dictionary_pages;  // The file has them as one page.
+  ByteSpan bounds;                     // As in a page of kind kBounds; empty without statistics.
 };
 
 // Writes Parquet files from encoded pages. The methods of RecordWriter have the same meaning here.

@@ -75,7 +75,7 @@ class PartSorter {
         parameters_(parameters),
         spec_(parameters.spec),
         range_count_(std::max(parameters.range_count, parameters.refined_range_count)),
-        outputs_(context, spec_),
+        outputs_(context, spec_, parameters.dictionary_bytes),
         counts_{.input_totals = std::vector<RecordTotals>(spec_.outputs.size())} {
     if (parameters.store_bytes == 0) return;
     const size_t input_range_count = parameters.refined_range_count > 0 ? RangeRefiner::kInputRangeCount : 0;

@@ -37,6 +37,8 @@ constexpr uint32_t kMinPartShareCount = 3;
 constexpr size_t kMinPartShareBytes = 16 * kMiB;
 // Of the memory of a part's thread.
 constexpr double kMaxSorterShare = 0.33;
+// A part's dictionaries take at most this fraction of a thread's task memory.
+constexpr size_t kDictionaryMemoryDivisor = 14;
 // Without a position, a record with just under two ranges' worth of copies still goes to one range.
 constexpr uint32_t kMinNetRangesPerWorker = 8;
 // A request with a TLS handshake takes as much CPU as sorting and exporting about 5,000 rows.
@@ -412,9 +414,14 @@ StageSpec SortSizing::plan_part_stage(PartParameters parameters, const SortShape
                                   : std::min(parameters.sorter_bytes, buffer_bytes - SliceStore::kMinMemoryBytes);
     parameters.store_bytes = buffer_bytes - parameters.sorter_bytes;
   }
+  const size_t spare_bytes = cluster_.task_memory_bytes - std::min(cluster_.task_memory_bytes, get_task_bytes());
+  const size_t share_bytes = cluster_.task_memory_bytes / cluster_.thread_count / kDictionaryMemoryDivisor;
+  parameters.dictionary_bytes =
+      std::min({spec_.outputs.size() * kMaxDictionaryBytes, spare_bytes, share_bytes}) / kMiB * kMiB;
+  if (parameters.dictionary_bytes < kMinDictionaryBytes) parameters.dictionary_bytes = 0;
   return {.function = "sort.part",
           .parameters = encode_message(parameters),
-          .memory_bytes = get_task_bytes(),
+          .memory_bytes = get_task_bytes() + parameters.dictionary_bytes,
           .thread_count = thread_count};
 }
 

@@ -1,5 +1,7 @@
 #include "jobs/sort/sorted_output.h"
 
+#include <ranges>
+
 #include "record/codec.h"
 
 namespace tercet {
@@ -7,6 +9,20 @@ namespace {
 
 size_t get_part_word_count(const SortSpec& spec, const SortOutput& output) {
   return spec.partition_words.size() + spec.output_words.size() + (output.has_rank ? 1 : 0);
+}
+
+// Outputs without a filter have the most rows, so the others share what they leave.
+std::vector<size_t> divide_dictionary_bytes(const SortSpec& spec, size_t free_bytes) {
+  std::vector<size_t> sizes(spec.outputs.size());
+  for (const bool has_filter : {false, true}) {
+    const auto is_selected = [&](size_t index) { return spec.outputs[index].where.empty() != has_filter; };
+    auto indexes = std::views::iota(size_t{0}, spec.outputs.size()) | std::views::filter(is_selected);
+    for (size_t remaining_count = std::ranges::distance(indexes); const size_t index : indexes) {
+      sizes[index] = std::min(free_bytes / remaining_count--, kMaxDictionaryBytes);
+      free_bytes -= sizes[index];
+    }
+  }
+  return sizes;
 }
 
 }  // namespace
@@ -86,9 +102,20 @@ void OutputPartBuilder::compute_ranks(BlockView& block) {
   report_.last_rank = rank;
 }
 
-SortedOutputs::SortedOutputs(TaskContext& context, const SortSpec& spec)
+SortedOutputs::SortedOutputs(TaskContext& context, const SortSpec& spec, size_t dictionary_bytes)
     : spec_(spec), source_record_(std::ranges::max(spec.source_words) + 1) {
-  for (size_t index = 0; index < spec.outputs.size(); ++index) builders_.emplace_back(context, spec, index);
+  const size_t block_bytes = get_block_bytes(spec.get_word_count());
+  for (size_t size : divide_dictionary_bytes(spec, dictionary_bytes)) {
+    const size_t index = builders_.size();
+    std::optional<BlockBuilder>& buffer = buffers_.emplace_back();
+    if (spec.has_different_filters() && !spec.outputs[index].where.empty() && size >= block_bytes) {
+      size -= block_bytes;
+      buffer.emplace(context.get_memory(), spec.get_word_count(), get_block_capacity(spec.get_word_count()),
+                     [this, index](BlockView& block) { builders_[index].add_block(block); });
+    }
+    context.set_part_dictionary_bytes(index, size);
+    builders_.emplace_back(context, spec, index);
+  }
   if (!spec.has_different_filters()) return;
   filters_.emplace(context.get_memory(), context.get_schema(), spec.list_filters());
   selected_.emplace(context.get_memory(), spec.get_word_count());
@@ -113,7 +140,9 @@ void SortedOutputs::add_block(BlockView& block) {
   if (filters_) start_filters(block);
   for (size_t index = 0; index < builders_.size(); ++index) {
     const size_t row_count = filters_ ? filters_->count_rows(index) : block.get_row_count();
-    if (row_count == block.get_row_count()) {
+    if (std::optional<BlockBuilder>& buffer = buffers_[index]) {
+      buffer->append_rows(block, filters_.value().select_rows(index));
+    } else if (row_count == block.get_row_count()) {
       builders_[index].add_block(block);
     } else if (row_count > 0) {
       const std::span<const uint16_t> rows = filters_.value().select_rows(index);
@@ -127,7 +156,14 @@ void SortedOutputs::add_block(BlockView& block) {
   }
 }
 
+void SortedOutputs::flush_buffers() {
+  for (std::optional<BlockBuilder>& buffer : buffers_) {
+    if (buffer) buffer->flush_rows();
+  }
+}
+
 void SortedOutputs::add_copies(std::span<const Word> record, uint64_t insertion_count, uint64_t retraction_count) {
+  flush_buffers();
   if (selected_) {
     for (size_t word = 0; word < spec_.get_word_count(); ++word) *selected_->get_mutable_words(word) = record[word];
     selected_->set_row_count(1);
@@ -140,6 +176,7 @@ void SortedOutputs::add_copies(std::span<const Word> record, uint64_t insertion_
 }
 
 std::vector<PartReport> SortedOutputs::finish_parts() {
+  flush_buffers();
   std::vector<PartReport> reports;
   reports.reserve(builders_.size());
   for (OutputPartBuilder& builder : builders_) reports.push_back(builder.finish_part());

@@ -38,7 +38,8 @@ class OutputPartBuilder {
 // Passes one part's ascending sort records to each output whose filter selects them. Threads may call it in turn.
 class SortedOutputs {
  public:
-  SortedOutputs(TaskContext& context, const SortSpec& spec);
+  SortedOutputs(TaskContext& context, const SortSpec& spec, size_t dictionary_bytes);
+  // Excludes `dictionary_bytes`.
   static size_t get_memory_bytes(const Schema& schema, const SortSpec& spec);
 
   void add_block(BlockView& block);
@@ -48,9 +49,11 @@ class SortedOutputs {
 
  private:
   void start_filters(BlockView& block);
+  void flush_buffers();
 
   const SortSpec& spec_;
   std::deque<OutputPartBuilder> builders_;
+  std::deque<std::optional<BlockBuilder>> buffers_;  // By output. They give selective outputs pages of full size.
   // If the outputs' filters differ.
   std::optional<FilterSet> filters_;
   std::optional<Block> selected_;

@@ -174,6 +174,7 @@ struct PartParameters {
   // If not 0, the part arrives as one range, which the task divides into this many.
   uint32_t refined_range_count = 0;
   uint64_t expected_row_count = 0;  // Per part.
+  uint64_t dictionary_bytes = 0;    // For the Parquet pages of all outputs.
 };
 
 // A task reports one for each output.

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "formats/output/parquet_merger.h"
+#include "formats/output/parquet_writer.h"
 #include "pages/page_stream.h"
 #include "record/codec.h"
 #include "record/value.h"
@@ -113,8 +114,9 @@ class RecordWriterTest : public testing::Test {
 
   static Bytes encode_page_stream(const Schema& schema, const std::vector<Values>& columns, bool has_sign) {
     Bytes stream;
-    MemoryBudget budget(PageStreamWriter::get_memory_bytes(schema.get_word_count()));
-    PageStreamWriter writer(budget, kStreamId, schema, has_sign, [&](ByteSpan bytes) { stream.append_range(bytes); });
+    MemoryBudget budget(PageStreamWriter::get_memory_bytes(schema.get_word_count()) + kWriterDictionaryBytes);
+    PageStreamWriter writer(budget, kStreamId, schema, has_sign, kWriterDictionaryBytes,
+                            [&](ByteSpan bytes) { stream.append_range(bytes); });
     append_columns(writer, schema, columns);
     EXPECT_EQ(writer.finish_segment().record_count, columns[0].size());
     return stream;
@@ -337,16 +339,18 @@ TEST_F(RecordWriterTest, ParquetAvoidsWideDeltas) {
 }
 
 // Polars and others cannot read DELTA_BYTE_ARRAY for this type, so every page must be PLAIN.
-TEST_F(RecordWriterTest, ParquetChoosesTheAddressCodecByFile) {
+TEST_F(RecordWriterTest, ParquetChoosesTheAddressCodecByFirstPage) {
   const Schema schema = make_schema({"ip"});
   const auto writer = create_record_writer(OutputFormat::kParquet, schema, false);
   std::mt19937_64 random(3);
   for (size_t trial = 0; trial < 40; ++trial) {
     const bool is_ascending = trial % 4 != 3;
     std::vector<Values> columns(2);
-    // The first page either shares prefixes, or repeats addresses that share none.
+    // The first page either shares prefixes, or mixes IPv4 and IPv6. It has no repeats for a dictionary.
     for (Word row = 0; row < kMaxBlockRowCount; ++row) {
-      columns[0].push_back(is_ascending ? Value{7, row * row} : Value{mix_bits(row % 9), mix_bits(row % 9 + 9)});
+      const Value unordered =
+          row % 4 == 0 ? Value{0, 0xFFFF00000000 | mix_bits(row) >> 32} : Value{mix_bits(row), mix_bits(~row)};
+      columns[0].push_back(is_ascending ? Value{7, row * row} : unordered);
     }
     // Then come runs of every magnitude, in which rows change from a given byte on.
     while (columns[0].size() < 40'000) {
@@ -365,6 +369,55 @@ TEST_F(RecordWriterTest, ParquetChoosesTheAddressCodecByFile) {
     const auto chunk = metadata->RowGroup(0)->ColumnChunk(0);
     EXPECT_EQ(chunk->compression(), is_ascending ? parquet::Compression::ZSTD : parquet::Compression::SNAPPY);
     EXPECT_EQ(chunk->encoding_stats().at(0).encoding, parquet::Encoding::PLAIN);
+  }
+}
+
+// Rows in the order of their first column. The others have skewed values of a growing set, and later unique ones.
+Values generate_skewed_rows(size_t row_count, size_t first_unique_row, std::mt19937_64& random) {
+  Values rows;
+  for (size_t row = 0; row < row_count; ++row) {
+    const Word key = row < first_unique_row ? random() % (Word{1} << random() % (7 + row / 9000)) : random();
+    const bool is_ipv4 = key % 3 != 0;
+    rows.push_back({2 * row, is_ipv4 ? 0 : mix_bits(key), is_ipv4 ? 0xFFFF00000000 | (key & UINT32_MAX) : key % 2,
+                    key % 2 == 0 ? key : mix_bits(key), encode_i32(-static_cast<int32_t>(key % INT32_MAX)), 1});
+  }
+  return rows;
+}
+
+TEST_F(RecordWriterTest, DictionariesHoldEveryRowWhenTheyFillAndAfterAMerge) {
+  const Schema schema = make_schema({"u64", "ip", "u64", "i32"});
+  std::mt19937_64 random(6);
+  const auto verify_rows = [&](const Values& rows) {
+    const std::vector<Values> columns = split_columns(schema, rows);
+    const auto metadata = parquet::ParquetFileReader::OpenFile(path)->metadata();
+    for (int index = 0; index < std::ssize(schema.columns); ++index) {
+      verify_parquet_column(index, schema.columns[index].type, columns[index]);
+      EXPECT_EQ(metadata->RowGroup(0)->ColumnChunk(index)->has_dictionary_page(), index > 0);
+    }
+  };
+  // The dictionaries fill before and after a row group may end.
+  for (const size_t first_unique_row : {10'000, 70'000}) {
+    Values rows = generate_skewed_rows(90'000, first_unique_row, random);
+    const std::vector<Values> columns = split_columns(schema, rows);
+    const Bytes stream = encode_page_stream(schema, columns, true);
+    for (const OutputFormat format : {OutputFormat::kCsv, OutputFormat::kParquet}) {
+      const auto writer = create_record_writer(format, schema, true);
+      EXPECT_THROW(write_page_stream(*writer, ByteSpan(stream).first(stream.size() / 4)), Error);
+      const std::string actual = write_page_stream(*writer, stream);
+      EXPECT_TRUE(write_columns(*writer, schema, columns) == actual);
+    }
+    verify_rows(rows);
+
+    Values added = generate_skewed_rows(20'000, 5000, random);
+    for (Value& row : added) row[0] = 3 * row[0] + 1;
+    const Path source = path.string() + ".source";
+    std::filesystem::rename(path, source);
+    NettedRows cursor(added);
+    merge_parquet_file(source, path, schema, std::array{0U, 1U, 2U, 3U, 4U, 5U}, cursor);
+    std::filesystem::remove(source);
+    rows.append_range(added);
+    std::ranges::sort(rows);
+    verify_rows(rows);
   }
 }
 
