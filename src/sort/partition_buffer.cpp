@@ -86,48 +86,52 @@ void PartitionBuffer::add_block(BlockView& block) {
   const size_t stride = layout_.get_stride();
   std::array<uint32_t, kMaxBatchRowCount> ranges;
   std::array<uint32_t, kMaxBatchRowCount> targets;
-  for (size_t first_row = 0; first_row < block.get_row_count();) {
-    const size_t count = std::min(free_pages(), block.get_row_count() - first_row);
-    layout_.pack_rows(block, first_row, count, batch_rows_.data());
-    tree_.classify_rows(batch_rows_.data(), count, ranges.data());
-    assign_rows({ranges.data(), count}, targets.data());
-    kScatterFunctions[stride <= kWindowWordCount ? stride : 0](batch_rows_.data(), stride, {targets.data(), count},
-                                                               rows_.data());
-    for (const size_t range : full_ranges_) flush_ranges(range, 1);
-    full_ranges_.clear();
-    first_row += count;
+  const size_t batch_row_count = get_batch_row_count(stride);
+  for (size_t first_row = 0; first_row < block.get_row_count(); first_row += batch_row_count) {
+    const size_t row_count = std::min(batch_row_count, block.get_row_count() - first_row);
+    layout_.pack_rows(block, first_row, row_count, batch_rows_.data());
+    tree_.classify_rows(batch_rows_.data(), row_count, ranges.data());
+    for (size_t row = 0; row < row_count;) {
+      free_pages();
+      const size_t count = assign_rows({&ranges[row], row_count - row}, targets.data());
+      kScatterFunctions[stride <= kWindowWordCount ? stride : 0](&batch_rows_[row * stride], stride,
+                                                                 {targets.data(), count}, rows_.data());
+      for (const size_t range : full_ranges_) flush_ranges(range, 1);
+      full_ranges_.clear();
+      row += count;
+    }
   }
 }
 
-size_t PartitionBuffer::free_pages() {
-  const size_t batch_row_count = get_batch_row_count(layout_.get_stride());
-  while (free_page_count_ < std::min(batch_row_count, next_pages_.size() / kFlushesPerCapacity + 1)) {
+void PartitionBuffer::free_pages() {
+  while (free_page_count_ == 0) {
     const size_t row_count = std::min(options_.row_capacity / kFlushesPerCapacity + 1, kMaxFlushRowCount);
     next_flushed_range_ = flush_ranges(next_flushed_range_, row_count) % next_rows_.size();
   }
-  return std::min(batch_row_count, free_page_count_);
 }
 
-void PartitionBuffer::assign_rows(std::span<const uint32_t> ranges, uint32_t* targets) {
+size_t PartitionBuffer::assign_rows(std::span<const uint32_t> ranges, uint32_t* targets) {
   const size_t first_range = options_.first_range;
   const std::span<uint32_t> next_rows = next_rows_;
   const uint32_t page_mask = page_row_count_ - 1;
   const size_t stride = layout_.get_stride();
   const Word* last_words = rows_.data() + stride - 1;
   const auto dropped_row = static_cast<uint32_t>(options_.row_capacity - 1);
-  for (const size_t tree_range : ranges) {
-    const size_t range = tree_range - first_range;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const size_t range = ranges[index] - first_range;
     uint32_t row = dropped_row;
     if (range < next_rows.size()) {
       row = next_rows[range];
       if ((row & page_mask) == 0) [[unlikely]] {
+        if (free_page_count_ == 0) return index;
         row = add_page(range);
       }
       next_rows[range] = row + 1;
     }
     prefetch_to_second_level(last_words + row * stride);
-    *targets++ = row;
+    targets[index] = row;
   }
+  return ranges.size();
 }
 
 uint32_t PartitionBuffer::add_page(size_t range) {

@@ -48,10 +48,10 @@ class PartitionBuffer {
     uint32_t page_count = 0;
   };
 
-  // Flushes ranges until enough pages are free, and returns the number of rows that are then certain to fit.
-  size_t free_pages();
-  // Writes each row's index in rows_ to `targets`.
-  void assign_rows(std::span<const uint32_t> ranges, uint32_t* targets);
+  // Flushes ranges if no page is free.
+  void free_pages();
+  // Writes each row's index in rows_ to `targets`, until a row finds no free page. Returns their number.
+  size_t assign_rows(std::span<const uint32_t> ranges, uint32_t* targets);
   // Appends a page to a range whose last page is full, and returns its first row.
   uint32_t add_page(size_t range);
   size_t count_rows(size_t range) const;

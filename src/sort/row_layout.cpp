@@ -67,10 +67,11 @@ HWY_INLINE void pack_word(std::span<const RowField> fields, const Word* const* w
 #pragma GCC unroll 8
       for (size_t index = 0; index < kTileVectorCount; ++index) {
         const size_t row = index * kLaneCount;
+        if (!kIsFull && row >= row_count) break;
         const WordVector offsets =
-            hn::Sub(kIsFull ? hn::LoadU(kWordTag, values + row)
-                            : hn::LoadNOr(minimum, kWordTag, values + row, row_count - std::min(row, row_count)),
-                    minimum);
+            kIsFull ? hn::Sub(hn::LoadU(kWordTag, values + row), minimum)
+                    : hn::IfThenElseZero(hn::FirstN(kWordTag, row_count - row),
+                                         hn::Sub(hn::LoadN(kWordTag, values + row, row_count - row), minimum));
         maximum = hn::Max(maximum, hn::BitCast(half_tag, offsets));
         packed[index] = hn::Or(packed[index], shift_bits(offsets));
       }
@@ -119,12 +120,12 @@ void pack_rows(std::span<const RowField> fields, std::span<const uint32_t> first
                const Word* const* words, size_t row_count, Word* rows) {
   HWY_ALIGN TileWord tile[kLaneCount];
   for (size_t word = first_fields.size() - 1; word < kLaneCount; ++word) std::ranges::fill(tile[word], 0);
-  size_t row = 0;
-  for (; row + kTileRowCount <= row_count; row += kTileRowCount) {
+  if (row_count < kTileRowCount) return pack_tile<false>(fields, first_fields, stride, words, 0, row_count, tile, rows);
+  for (size_t next_row = 0; next_row < row_count; next_row += kTileRowCount) {
+    // The last tile overlaps its predecessor.
+    const size_t row = std::min(next_row, row_count - kTileRowCount);
     pack_tile<true>(fields, first_fields, stride, words, row, kTileRowCount, tile, rows + row * stride);
   }
-  if (row < row_count)
-    pack_tile<false>(fields, first_fields, stride, words, row, row_count - row, tile, rows + row * stride);
 }
 
 // Loads kWordCount words of kTileRowCount rows, and prefetches those of `later_indexes`. Unless `kIsAligned`, they can
