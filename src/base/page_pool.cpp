@@ -18,6 +18,7 @@ constexpr size_t kMaxPooledPageCount = 4096;
 // Small mappings take at most this fraction of the pool's limit.
 constexpr size_t kSmallMappingDivisor = 8;
 constexpr size_t kMaxSmallMappingCount = 256;
+constexpr size_t kMinPooledTailBytes = 128 * kKiB;
 
 struct MappingDeleter {
   size_t size = kPageBytes;
@@ -80,6 +81,28 @@ uint8_t* map_address_space(size_t size) {
   return data;
 }
 
+// Returns the latest of the pooled small mappings whose size is closest to `size`, unless it differs by over a half.
+Mapping take_similar_mapping(size_t size) {
+  PagePool& pool = get_pool();
+  const std::scoped_lock lock(pool.mutex);
+  const auto get_difference = [size](const Mapping& mapping) {
+    return std::max(mapping.get_deleter().size, size) - std::min(mapping.get_deleter().size, size);
+  };
+  const auto match =
+      std::ranges::min_element(pool.small_mappings.rbegin(), pool.small_mappings.rend(), {}, get_difference);
+  if (match == pool.small_mappings.rend() || get_difference(*match) > size / 2) return nullptr;
+  return pool.take_small_mapping(std::prev(match.base()));
+}
+
+// Resizes `mapping` and moves it to `target`, or anywhere if that is null. On success, `mapping` no longer owns it.
+void* try_remap(Mapping& mapping, size_t size, void* target) {
+  void* const data = mremap(mapping.get(), mapping.get_deleter().size, size,
+                            MREMAP_MAYMOVE | (target != nullptr ? MREMAP_FIXED : 0), target);
+  if (data == MAP_FAILED) return nullptr;
+  std::ignore = mapping.release();
+  return data;
+}
+
 }  // namespace
 
 void set_page_pool_limit(size_t limit_bytes) {
@@ -100,11 +123,9 @@ void record_reserved_bytes(int64_t size) {
 }
 
 void* take_pooled_mapping(size_t size) {
-  PagePool& pool = get_pool();
-  const std::scoped_lock lock(pool.mutex);
-  const auto matches = std::ranges::find_last(pool.small_mappings, size,
-                                              [](const Mapping& mapping) { return mapping.get_deleter().size; });
-  return matches.empty() ? nullptr : pool.take_small_mapping(matches.begin()).release();
+  Mapping mapping = take_similar_mapping(size);
+  if (mapping == nullptr || mapping.get_deleter().size == size) return mapping.release();
+  return try_remap(mapping, size, nullptr);
 }
 
 void release_mapping(void* data, size_t size) {
@@ -142,11 +163,13 @@ ScratchMemory::ScratchMemory(MemoryBudget& budget, size_t size) : size_(size) {
   uint8_t* data = map_address_space(mapping_size);
   size_t offset = 0;
   for (Mapping& page : pages) {
-    if (mremap(page.get(), kPageBytes, kPageBytes, MREMAP_MAYMOVE | MREMAP_FIXED, data + offset) == MAP_FAILED) break;
-    std::ignore = page.release();
+    if (try_remap(page, kPageBytes, data + offset) == nullptr) break;
     offset += kPageBytes;
   }
   pages.clear();
+  const size_t tail_offset = size / kPageBytes * kPageBytes;
+  if (Mapping tail = take_similar_mapping(mapping_size - tail_offset))
+    try_remap(tail, mapping_size - tail_offset, data + tail_offset);
   if (mprotect(data + offset, mapping_size - offset, PROT_READ | PROT_WRITE) != 0) {
     munmap(data, mapping_size);
     throw std::bad_alloc();
@@ -161,7 +184,12 @@ ScratchMemory::~ScratchMemory() {
   }
   auto* data = static_cast<uint8_t*>(data_);
   const size_t page_count = std::min(size_ / kPageBytes, kMaxPooledPageCount);
-  munmap(data + page_count * kPageBytes, get_mapping_size(size_) - page_count * kPageBytes);
+  const size_t tail_size = get_mapping_size(size_) - page_count * kPageBytes;
+  if (tail_size >= kMinPooledTailBytes) {
+    release_mapping(data + page_count * kPageBytes, tail_size);
+  } else {
+    munmap(data + page_count * kPageBytes, tail_size);
+  }
   reservation_ = {};
   PagePool& pool = get_pool();
   const std::scoped_lock lock(pool.mutex);

@@ -17,7 +17,7 @@ class PagePoolTest : public testing::Test {
 
 TEST_F(PagePoolTest, ReusesPagesInArraysOfOtherSizes) {
   std::ranges::fill(ScratchArray<uint8_t>(budget, 9 * kMiB), 7);
-  EXPECT_EQ(get_page_pool_bytes(), 8 * kMiB);
+  EXPECT_EQ(get_page_pool_bytes(), 9 * kMiB + 4 * kKiB);  // The last page has the padding.
   const ScratchArray<uint8_t> first(budget, 2 * kMiB);
   const ScratchArray<uint8_t> second(budget, 13 * kMiB + 1);
   EXPECT_EQ(get_page_pool_bytes(), 0U);
@@ -45,6 +45,15 @@ TEST_F(PagePoolTest, ZeroesAReusedSmallArray) {
   EXPECT_LT(get_page_pool_bytes(), 600 * kKiB);
   const Reservation reservation(budget, 16 * kMiB);
   EXPECT_EQ(get_page_pool_bytes(), 0U);
+}
+
+TEST_F(PagePoolTest, ResizesAReusedTail) {
+  std::ranges::fill(ScratchArray<uint8_t>(budget, 2 * kMiB + 600 * kKiB), 7);
+  for (const size_t size : {2 * kMiB + 800 * kKiB, 2 * kMiB + 700 * kKiB}) {
+    const ScratchArray<uint8_t> array(budget, size);
+    EXPECT_EQ(std::ranges::count(array, 7), 2 * kMiB + 600 * kKiB);
+    EXPECT_EQ(get_page_pool_bytes(), 0U);
+  }
 }
 
 TEST_F(PagePoolTest, EnforcesTheBudget) {
