@@ -260,6 +260,10 @@ void narrow_indexes(std::span<const uint16_t> indexes, uint8_t* output) {
     hn::StoreU(hn::TruncateTo(byte_tag, hn::LoadN(tag, &indexes[row], indexes.size() - row)), byte_tag, output + row);
 }
 
+void unpack_run(const uint8_t* input, size_t count, size_t width, Word* output) {
+  unpack_values(input, count, 0, width, output);
+}
+
 }  // namespace tercet::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -269,6 +273,11 @@ namespace tercet {
 HWY_EXPORT(encode_integers);
 HWY_EXPORT(encode_indexes);
 HWY_EXPORT(narrow_indexes);
+HWY_EXPORT(unpack_run);
+
+void unpack_indexes(const uint8_t* input, size_t count, size_t width, Word* output) {
+  HWY_DYNAMIC_DISPATCH(unpack_run)(input, count, width, output);
+}
 
 uint8_t* encode_delta_page(std::span<const Word> words, WordBounds bounds, Word sign_bit, size_t bit_count,
                            size_t& max_width, uint8_t* output) {

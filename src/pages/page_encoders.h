@@ -36,6 +36,8 @@ uint8_t* encode_dictionary_page(std::span<const Word> words, ByteDictionary& dic
                                 uint8_t* output);
 // Writes `indexes`, which are below `entry_count`, in RLE_DICTIONARY with one or two whole bytes each.
 uint8_t* encode_index_page(std::span<const uint16_t> indexes, size_t entry_count, uint8_t* output);
+// Reads `count` bit-packed values. Both arrays are padded.
+void unpack_indexes(const uint8_t* input, size_t count, size_t width, Word* output);
 
 // Writes the Snappy stream of the PLAIN encoding of an `ip` column. `scratch` takes 16 bytes per row, plus padding.
 uint8_t* encode_address_page(ColumnWords words, size_t row_count, uint8_t* scratch, uint8_t* output);

@@ -6,6 +6,7 @@
 #include <bit>
 #include <charconv>
 #include <cstring>
+#include <ranges>
 
 #include "record/digit_scanner.h"
 
@@ -30,6 +31,24 @@ std::optional<Uint128> parse_full_ipv6_address(std::string_view text) {
     offset += group.count;
   }
   return offset == text.size() ? std::optional(address) : std::nullopt;
+}
+
+// Writes `groups` last to first, each with a colon after it.
+char* write_ipv6_groups(std::span<const uint16_t> groups, char* output) {
+  static constexpr auto kDigitPairs = [] {
+    constexpr std::string_view kDigits = "0123456789abcdef";
+    std::array<uint32_t, 256> pairs{};
+    for (size_t byte = 0; byte < pairs.size(); ++byte) pairs[byte] = kDigits[byte / 16] | kDigits[byte % 16] << 8;
+    return pairs;
+  }();
+  for (const uint32_t group : std::views::reverse(groups)) {
+    const int digit_count = (std::bit_width(group | 1) + 3) / 4;
+    const uint32_t text = (kDigitPairs[group >> 8] | kDigitPairs[group & 0xFF] << 16) >> (32 - 8 * digit_count);
+    std::memcpy(output, &text, sizeof(text));
+    output[digit_count] = ':';
+    output += digit_count + 1;
+  }
+  return output;
 }
 
 }  // namespace
@@ -62,15 +81,23 @@ std::optional<Uint128> parse_ip_address(std::string_view text) {
 }
 
 char* write_ipv4_address(uint32_t address, char* output) {
-  static constexpr auto kOctetTexts = [] {  // Each ends with a dot.
-    std::array<std::array<char, 4>, 256> texts{};
-    for (int octet = 0; octet < 256; ++octet) *std::to_chars(texts[octet].begin(), &texts[octet][3], octet).ptr = '.';
+  struct alignas(8) OctetText {
+    std::array<char, 4> characters;  // With a final dot.
+    uint8_t size;
+  };
+  static constexpr auto kOctetTexts = [] {
+    std::array<OctetText, 256> texts{};
+    for (int octet = 0; auto& [characters, size] : texts) {
+      size = std::to_chars(characters.begin(), &characters[3], octet++).ptr - characters.begin();
+      characters[size++] = '.';
+    }
     return texts;
   }();
+#pragma GCC unroll 4
   for (int shift = 24; shift >= 0; shift -= 8) {
-    const uint8_t octet = address >> shift;
-    std::memcpy(output, &kOctetTexts[octet], 4);
-    output += 2 + static_cast<int>(octet >= 10) + static_cast<int>(octet >= 100);
+    const OctetText& text = kOctetTexts[address >> shift & 0xFF];
+    std::memcpy(output, &text.characters, sizeof(text.characters));
+    output += text.size;
   }
   return output - 1;
 }
@@ -78,25 +105,18 @@ char* write_ipv4_address(uint32_t address, char* output) {
 // inet_ntop is not used: it prints ::/96 in dotted form, and takes ten times as long.
 char* write_ip_address(Uint128 address, char* output) {
   if (is_ipv4_mapped(address)) return write_ipv4_address(static_cast<uint32_t>(address), output);
-  const auto get_group = [&](int index) { return static_cast<uint16_t>(address >> (112 - 16 * index)); };
-  int gap_start = -1;
-  int gap_length = 1;
-  for (int index = 0, run_length = 0; index < 8; ++index) {
-    run_length = get_group(index) == 0 ? run_length + 1 : 0;
-    if (run_length > gap_length) gap_length = run_length, gap_start = index + 1 - run_length;
-  }
-  char* end = output;
-  for (int index = 0; index < 8; ++index) {
-    if (index == gap_start) {
-      if (index == 0) *end++ = ':';
-      *end++ = ':';
-      index += gap_length - 1;
-    } else {
-      end = std::to_chars(end, end + 4, get_group(index), 16).ptr;
-      if (index < 7) *end++ = ':';
-    }
-  }
-  return end;
+  const auto groups = std::bit_cast<std::array<uint16_t, 8>>(address);
+  uint32_t zero_runs = 0;  // The groups, the first in the highest bit, that end a run of `gap_length` zeros.
+#pragma GCC unroll 8
+  for (size_t index = 0; index < groups.size(); ++index) zero_runs |= uint32_t{groups[index] == 0} << index;
+  size_t gap_length = 1;
+  for (; (zero_runs & zero_runs >> 1) != 0; zero_runs &= zero_runs >> 1) ++gap_length;
+  if (gap_length == 1) return write_ipv6_groups(groups, output) - 1;
+  const size_t trailing_count = std::bit_width(zero_runs) - 1;
+  if (trailing_count + gap_length == groups.size()) *output++ = ':';
+  output = write_ipv6_groups(std::span(groups).subspan(trailing_count + gap_length), output);
+  *output++ = ':';
+  return trailing_count == 0 ? output : write_ipv6_groups(std::span(groups).first(trailing_count), output) - 1;
 }
 
 }  // namespace tercet

@@ -8,6 +8,7 @@
 #include "base/number.h"
 
 #include "base/format.h"
+#include "record/time_of_day.h"
 
 namespace tercet {
 namespace {
@@ -76,11 +77,6 @@ int64_t read_time_of_day(TimeScanner& scanner, ParsedTime& time) {
   return minutes * 60'000 + milliseconds;
 }
 
-void write_two_digits(char* output, uint32_t value) {
-  output[0] = static_cast<char>('0' + value / 10);
-  output[1] = static_cast<char>('0' + value % 10);
-}
-
 }  // namespace
 
 std::optional<ParsedTime> parse_iso_time(std::string_view text) {
@@ -104,9 +100,7 @@ std::optional<ParsedTime> parse_iso_time(std::string_view text) {
 }
 
 char* write_iso_time(int64_t milliseconds, char* output) {
-  int64_t days = milliseconds / kMillisecondsPerDay;
-  int64_t time_of_day = milliseconds % kMillisecondsPerDay;
-  if (time_of_day < 0) time_of_day += kMillisecondsPerDay, --days;
+  const auto [days, time_of_day] = split_unix_time(milliseconds);
   const std::chrono::year_month_day date(std::chrono::sys_days(std::chrono::days(days % kDaysPerEra)));
   const int64_t year = static_cast<int>(date.year()) + days / kDaysPerEra * kYearsPerEra;
   if (year >= 0 && year <= 9999) {
@@ -116,18 +110,11 @@ char* write_iso_time(int64_t milliseconds, char* output) {
   } else {
     output = std::format_to(output, "{:+07}", year);
   }
-  constexpr std::string_view kPattern = "-00-00T00:00:00.000Z";
-  kPattern.copy(output, kPattern.size());
-  const auto seconds = static_cast<uint32_t>(time_of_day) / 1000;
-  const auto fraction = static_cast<uint32_t>(time_of_day) % 1000;
+  output[0] = output[3] = '-';
   write_two_digits(output + 1, static_cast<unsigned>(date.month()));
   write_two_digits(output + 4, static_cast<unsigned>(date.day()));
-  write_two_digits(output + 7, seconds / 3600);
-  write_two_digits(output + 10, seconds / 60 % 60);
-  write_two_digits(output + 13, seconds % 60);
-  output[16] = static_cast<char>('0' + fraction / 100);
-  write_two_digits(output + 17, fraction % 100);
-  return output + kPattern.size();
+  write_time_of_day(time_of_day, output + 6);
+  return output + 6 + kTimeOfDaySize;
 }
 
 std::optional<Duration> try_parse_time_span(std::string_view text) {

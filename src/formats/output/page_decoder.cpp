@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "pages/block_encoder.h"
+#include "record/codec.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -52,13 +53,14 @@ void look_up_entries(const Page& page, ByteSpan content, std::span<const Word> d
   const size_t step = content[1] % 2 == 0 ? 0 : width;
   const ByteSpan indexes = content.subspan(content[1] < 0x80 ? 2 : 3);
   check_page(std::max(page.value_count * step, width) <= 8 * indexes.size(), page);
-  for (size_t row = 0, row_count = page.value_count; row < row_count; ++row) {
-    uint32_t bits = 0;
-    std::memcpy(&bits, indexes.data() + row * step / 8, sizeof(bits));
-    const size_t first_word = (bits >> row * step % 8 & ((1U << width) - 1)) * word_count;
-    if (first_word >= dictionary.size()) check_page(false, page);
-    words[row] = dictionary[first_word];
-    if (word_count == 2) words[row + stride] = dictionary[first_word + 1];
+  const std::span values(words, page.value_count);
+  unpack_indexes(indexes.data(), step == 0 ? 1 : values.size(), width, words);
+  if (step == 0) std::ranges::fill(values, Word{words[0]});
+  check_page(compute_bounds(values).maximum < dictionary.size() / word_count, page);
+  for (size_t word = word_count; word-- > 0;) {
+#pragma GCC unroll 8
+    for (size_t row = 0; row < values.size(); ++row)
+      words[word * stride + row] = dictionary[values[row] * word_count + word];
   }
 }
 

@@ -21,7 +21,7 @@ class CsvWriter final : public RecordWriter {
  public:
   CsvWriter(const std::vector<OutputColumn>& columns, size_t word_count)
       : encoder_(columns),
-        record_(word_count),
+        word_count_(word_count),
         decoder_(columns, word_count, [this](BlockView& block) { append_block(block); }) {}
 
   void open_file(const FileDestination& destination) override {
@@ -31,11 +31,10 @@ class CsvWriter final : public RecordWriter {
   }
 
   void append_block(BlockView& block) override {
-    const std::vector<const Word*> words = list_word_arrays(block, record_.size());
-    for (size_t row = 0, row_count = block.get_row_count(); row < row_count; ++row) {
-      for (size_t word = 0; word < words.size(); ++word) record_[word] = words[word][row];
-      encoder_.append_record(record_);
-      if (encoder_.is_buffer_full() || row + 1 == row_count) file_.append_bytes(view_bytes(encoder_.take_lines()));
+    const std::vector<const Word*> words = list_word_arrays(block, word_count_);
+    for (size_t row = 0, row_count = block.get_row_count(); row < row_count;) {
+      row += encoder_.append_rows(words, row, row_count);
+      if (encoder_.is_buffer_full() || row == row_count) file_.append_bytes(view_bytes(encoder_.take_lines()));
     }
   }
 
@@ -44,7 +43,7 @@ class CsvWriter final : public RecordWriter {
 
  private:
   CsvEncoder encoder_;
-  std::vector<Word> record_;
+  size_t word_count_;
   OutputFile file_;
   PageDecoder decoder_;
 };

@@ -1,5 +1,6 @@
 #include "formats/output/record_writer.h"
 
+#include <arpa/inet.h>
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 #include <parquet/api/reader.h>
@@ -459,6 +460,51 @@ TEST_F(RecordWriterTest, CsvQuotesTextAndDisarmsFormulas) {
   EXPECT_EQ(write_columns(*create_record_writer(OutputFormat::kCsv, schema, true), schema, columns),
             "c0,c1,sign\n\"\",-2,-1\n\"a,\"\"b\"\"\n\",-2,1\n\"'=1+1\",-2,1\n\"''@x\",-2,1\n\"'x\",-2,1\n\"'-\",-2,1\n"
             "\"'\tx\",-2,1\n");
+}
+
+TEST_F(RecordWriterTest, CsvHasTheTextOfEachValueOnEveryTarget) {
+  const Schema schema = make_schema({"u8", "u32", "u64", "i64", "f64", "timestamp", "ipv4", "ip", "bytes(30)"});
+  const auto writer = create_record_writer(OutputFormat::kCsv, schema, true);
+  const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
+  std::mt19937_64 random(7);
+  for (size_t trial = 0; trial < 60; ++trial) {
+    hwy::SetSupportedTargetsForTest(targets[trial % targets.size()]);
+    const size_t row_count = random() % 500;
+    std::vector<Values> columns(schema.columns.size() + 1, Values(row_count));
+    for (size_t index = 0; index < schema.columns.size(); ++index)
+      columns[index] = generate_values(schema.columns[index].type, row_count, random);
+    std::string expected = "c0,c1,c2,c3,c4,c5,c6,c7,c8,sign\n";
+    for (size_t row = 0; row < row_count; ++row) {
+      const auto power = static_cast<Word>(std::pow(10, random() % 9));
+      columns[1][row] = {row % 3 == 0 ? random() % power : power - (row % 100 == 1 ? 0 : 1)};
+      columns.back()[row] = {random() % 2};
+      for (size_t index = 0; index < schema.columns.size(); ++index) {
+        append_value_text(schema.columns[index].type, columns[index][row], expected);
+        expected += ',';
+      }
+      expected += columns.back()[row][0] == 0 ? "-1\n" : "1\n";
+    }
+    EXPECT_TRUE(write_columns(*writer, schema, columns) == expected) << "trial " << trial;
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST_F(RecordWriterTest, CsvAbbreviatesEveryPatternOfZeroGroupsAsInetNtopDoes) {
+  const Schema schema = make_schema({"ip"});
+  std::vector<Values> columns(2);
+  std::string expected = "c0\n";
+  // inet_ntop writes the first four patterns, which are in ::/96, in dotted form.
+  for (size_t pattern = 4; pattern < 256; ++pattern) {
+    Uint128 address = 0;
+    for (size_t group = 0; group < 8; ++group)
+      address |= Uint128{pattern >> group & 1} * (0xA90F >> (pattern + group) % 16) << 16 * group;
+    columns[0].push_back({static_cast<Word>(address >> 64), static_cast<Word>(address)});
+    columns[1].push_back({1});
+    const Uint128 bytes = std::byteswap(address);
+    std::array<char, INET6_ADDRSTRLEN> text{};
+    expected.append(inet_ntop(AF_INET6, &bytes, text.data(), text.size())) += '\n';
+  }
+  EXPECT_EQ(write_columns(*create_record_writer(OutputFormat::kCsv, schema, false), schema, columns), expected);
 }
 
 TEST_F(RecordWriterTest, RawConcatenatesBytesAndRejectsWhatItCannotHold) {
