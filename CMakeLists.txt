@@ -126,6 +126,22 @@ file(MAKE_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 file(CREATE_LINK ${ETCD_PROGRAM} ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/etcd SYMBOLIC)
 add_custom_target(programs DEPENDS tercet tercet-server)
 
+# The tests of rolling upgrades use next/bin/: the same objects, linked with the versions of a later release.
+if(TERCET_FAILPOINTS AND NOT TERCET_SANITIZER)
+  add_library(next_version OBJECT tests/upgrade/next_version.cpp)
+  foreach(program tercet tercet-core tercet-files tercet-server)
+    add_executable(next-${program} $<TARGET_OBJECTS:${program}> $<TARGET_OBJECTS:next_version>)
+    get_property(libraries TARGET ${program} PROPERTY LINK_LIBRARIES)
+    get_property(rpath TARGET ${program} PROPERTY BUILD_RPATH)
+    target_link_libraries(next-${program} ${libraries} -Wl,--strip-debug)
+    set_target_properties(next-${program} PROPERTIES OUTPUT_NAME ${program} BUILD_RPATH "${rpath}"
+                                                     RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/next/bin)
+    add_dependencies(programs next-${program})
+  endforeach()
+  file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/next/bin)
+  file(CREATE_LINK ${ETCD_PROGRAM} ${CMAKE_BINARY_DIR}/next/bin/etcd SYMBOLIC)
+endif()
+
 # Each file of bench/programs/ is a program that drives the servers' code directly. None is packaged.
 file(GLOB benchmark_sources CONFIGURE_DEPENDS bench/programs/*.cpp)
 foreach(source ${benchmark_sources})

@@ -8,6 +8,7 @@
 #include <print>
 #include <ranges>
 
+#include "base/program_version.h"
 #include "client/ingest_uploader.h"
 #include "migrations/catalog_migration.h"
 #include "modelled_group.h"
@@ -113,7 +114,9 @@ class MockWorker {
             .file_system_id = id_,
             .machine_core_count = 16,
             .machine_memory_bytes = 64'000'000'000,
-            .rack = std::to_string(id_ * options_.rack_count / options_.worker_count)};
+            .rack = std::to_string(id_ * options_.rack_count / options_.worker_count),
+            .release = std::string(kProgramVersion.release),
+            .feature_version = kProgramVersion.feature_version};
   }
 
   [[noreturn]] void run_poll_loop() {

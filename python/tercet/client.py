@@ -165,6 +165,10 @@ class Client:
     def revoke_token(self, name: str) -> dict[str, Any]:
         return self._run_command(["token", "revoke"], [name])
 
+    def finalize_upgrade(self) -> dict[str, Any]:
+        """End a rolling upgrade. The previous version then cannot run."""
+        return self._run_command(["cluster", "finalize"], [])
+
     def run_query(self, job: Document) -> JobReport:
         """Run one job over a connection that stays open. A job that does not succeed raises nothing: check `state`.
 

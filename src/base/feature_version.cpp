@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/error.h"
+#include "base/program_version.h"
 
 namespace tercet {
 namespace {
@@ -27,9 +28,9 @@ void check_feature_enabled(std::string_view feature, FeatureVersion required_ver
 }
 
 void check_version_readable(std::string_view subject, FeatureVersion version) {
-  check_input(kOldestFeatureVersion <= version && version <= kNewestFeatureVersion,
+  check_input(kOldestFeatureVersion <= version && version <= kProgramVersion.feature_version,
               "{} has feature_version={}, but this program reads feature_version={} to {}", subject, version,
-              kOldestFeatureVersion, kNewestFeatureVersion);
+              kOldestFeatureVersion, kProgramVersion.feature_version);
 }
 
 }  // namespace tercet

@@ -5,12 +5,12 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/program_version.h"
 
 namespace tercet {
 namespace {
 
 constexpr VersionedMagic kMagic("TCTCMT0");
-constexpr uint64_t kNewestFormat = kMagic.make_magic(kNewestFeatureVersion);
 
 std::string_view view_format(const uint64_t& format) { return view_text(view_bytes(std::span(&format, 1))); }
 
@@ -41,10 +41,11 @@ uint64_t hash_commit_record_body(ByteSpan body, uint64_t hash_of_earlier_pieces)
 
 bool is_header_valid(const CommitRecordHeader& header) {
   if (header.header_hash != hash_header(header)) return false;
+  const uint64_t newest_format = kMagic.make_magic(kProgramVersion.feature_version);
   check_input(kMagic.matches_magic(header.format) && header.get_version() >= kOldestFeatureVersion &&
-                  header.get_version() <= kNewestFeatureVersion,
+                  header.get_version() <= kProgramVersion.feature_version,
               "a commit record has format={:?}, but this program reads format={:?}", view_format(header.format),
-              view_format(kNewestFormat));
+              view_format(newest_format));
   return true;
 }
 

@@ -26,6 +26,8 @@ struct StoredWorker {
   std::string rack;
   SinceVersion<4> since_version_4;
   int64_t down_milliseconds = 0;  // Of its current outage.
+  SinceVersion<6> since_version_6;
+  std::string release;  // Of its last run.
 };
 
 }  // namespace tercet

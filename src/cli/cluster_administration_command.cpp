@@ -1,4 +1,4 @@
-// tercet cluster init|decommission|recover
+// tercet cluster init|decommission|recover|finalize
 #include "cli/cluster_options.h"
 #include "cli/terminal.h"
 #include "deployment/administration.h"
@@ -55,6 +55,14 @@ void run_recover(CommandContext& context, bool is_forced) {
   context.print_result(report, format_table(rows));
 }
 
+void run_finalize(CommandContext& context) {
+  constexpr Duration kResponseTimeout = 60s;  // The leader first probes the other processes.
+  const Json report = context.get_cluster().call_api("POST", "/v1/finalize", Json::object(), kResponseTimeout);
+  context.print_result(report, format_text("The cluster is finalized: version={} feature_version={}\n",
+                                           escape_control_characters(report.at("version").get<std::string>()),
+                                           format_json(report.at("feature_version"))));
+}
+
 }  // namespace
 
 void add_administration_commands(CLI::App& cluster, CommandContext& context) {
@@ -84,6 +92,9 @@ void add_administration_commands(CLI::App& cluster, CommandContext& context) {
   const CLI::Option* force =
       recover->add_flag("--force", "Proceed without processes that are down; batches can be lost");
   recover->callback([&context, force] { run_recover(context, force->count() > 0); });
+
+  cluster.add_subcommand("finalize", "End a rolling upgrade; the previous version then cannot run")
+      ->callback([&context] { run_finalize(context); });
 }
 
 }  // namespace tercet

@@ -18,20 +18,23 @@ constexpr Duration kReportInterval = 10s;
 constexpr Duration kRepeatInterval = 60s;
 
 std::string format_status(const ClusterStatus& cluster) {
-  std::vector<std::vector<std::string>> rows = {{"ID", "STATE", "PID", "ADDRESS", "RACK", "PEAK MEMORY", "NOTE"}};
+  std::vector<std::vector<std::string>> rows = {
+      {"ID", "STATE", "PID", "ADDRESS", "RACK", "PEAK MEMORY", "VERSION", "NOTE"}};
   for (const ProcessStatus& status : cluster.processes) {
     const ProcessEntry& process = status.process;
     const std::string role = status.is_leader ? "leader" : status.is_draining ? "draining" : "";
-    rows.push_back({process.id, std::string(get_state_name(status.state)),
-                    status.pid ? std::to_string(*status.pid) : "-", get_public_address(process),
-                    process.rack.empty() ? "-" : process.rack,
-                    status.peak_memory_bytes > 0 ? format_byte_size(status.peak_memory_bytes) : "-",
-                    role + (role.empty() || status.detail.empty() ? "" : "; ") + status.detail});
+    rows.push_back(
+        {process.id, std::string(get_state_name(status.state)), status.pid ? std::to_string(*status.pid) : "-",
+         get_public_address(process), process.rack.empty() ? "-" : process.rack,
+         status.peak_memory_bytes > 0 ? format_byte_size(status.peak_memory_bytes) : "-", status.version.value_or("-"),
+         role + (role.empty() || status.detail.empty() ? "" : "; ") + status.detail});
   }
   if (!cluster.refusal.empty()) return format_table(rows) + escape_control_characters(cluster.refusal) + '\n';
   if (cluster.leader_view.is_null()) return format_table(rows) + "No coordinator leads.\n";
-  return format_table(rows) + format_text("Under-replicated segments: {}\n",
-                                          format_json(cluster.leader_view.at("under_replicated_segment_count")));
+  const bool is_finalized = cluster.leader_view.value("is_finalized", true);
+  return format_table(rows) + (is_finalized ? "" : "An upgrade is in progress; `tercet cluster finalize` ends it.\n") +
+         format_text("Under-replicated segments: {}\n",
+                     format_json(cluster.leader_view.at("under_replicated_segment_count")));
 }
 
 void run_up(CommandContext& context, const ProvisioningOptions& options) {

@@ -21,6 +21,7 @@ constexpr auto kExamples = std::to_array<std::string_view>({
     "cluster init hosts.txt --cluster deployment --memory 16GiB --link-rate 1.25GB --disk-rate 2GB",
     "cluster decommission worker-6 worker-7",
     "cluster recover",
+    "cluster finalize",
     "dataset list",
     "dataset describe flows",
     "dataset undo flows day-2026-01-05",

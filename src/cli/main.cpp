@@ -7,6 +7,7 @@
 #include <map>
 #include <ranges>
 
+#include "base/program_version.h"
 #include "base/standard_descriptors.h"
 #include "cli/command.h"
 #include "cli/file_support.h"
@@ -141,7 +142,7 @@ int main(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("tercet"));
   CommandContext context;
   CLI::App app("Sorts and statistics over a cluster, in a fixed number of shuffle rounds.", "tercet");
-  app.set_version_flag("--version", TERCET_VERSION);
+  app.set_version_flag("--version", std::string(kProgramVersion.release));
   app.add_option("--cluster", context.cluster_location, "Cluster directory or coordinator URL")
       ->envname("TERCET_CLUSTER");
   app.add_flag("--json", context.is_json, "Print one JSON document on stdout");

@@ -104,6 +104,8 @@ void apply_leader_view(const Json& worker, ProcessStatus& status) {
   status.is_draining = worker.value("is_draining", false);
   const int pid = worker.value("pid", 0);
   if (status.pid && status.pid != pid) return;  // The leader has not heard from this run yet.
+  if (const Json version = worker.value("version", Json()); version.is_string())
+    status.version = version.get<std::string>();
   const std::string state = worker.value("state", "");
   status.state = state == "up"           ? ProcessState::kUp
                  : state == "recovering" ? ProcessState::kRecovering
@@ -182,8 +184,12 @@ ClusterStatus read_cluster_status(const ClusterLayout& layout, const Credentials
     try {
       if (status.process.role == kMetadataRole) probe_supervisor(rpc_client, status);
       if (status.process.role == kExporterRole) probe_exporter(rpc_client, status);
-      if (status.process.role != kCoordinatorRole) return;
-      Json view = probe_coordinator(http_client, status);
+      Json view = status.process.role == kCoordinatorRole ? probe_coordinator(http_client, status) : Json();
+      if (view.contains("version")) {
+        status.version = view["version"].get<std::string>();
+      } else if (!status.process.address.empty()) {
+        status.version = try_read_release(rpc_client, status.process.address, kProbeTimeout);
+      }
       const std::scoped_lock lock(mutex);
       if (view.is_null() || (leader != nullptr && view.at("epoch") < cluster.leader_view.at("epoch"))) return;
       cluster.leader_view = std::move(view);
@@ -248,6 +254,7 @@ Json describe_process(const ClusterLayout& layout, const ProcessStatus& status) 
           {"data_directory",
            layout.is_managed(process) ? layout.get_data_directory(process).string() : process.data_directory},
           {"state", get_state_name(status.state)},
+          {"version", status.version ? Json(*status.version) : Json()},
           {"is_leader", status.is_leader},
           {"peak_memory_bytes", status.peak_memory_bytes},
           {"machine", process.machine},

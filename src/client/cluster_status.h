@@ -28,6 +28,7 @@ struct ProcessStatus {
   bool has_host_problem = false;
   uint64_t peak_memory_bytes = 0;
   std::string detail;
+  std::optional<std::string> version;  // For a worker that is down, that of its last run.
 
   bool is_blocked() const { return block_cause != BlockCause::kNone; }
 };

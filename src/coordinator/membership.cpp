@@ -24,7 +24,8 @@ Output copy_stored_fields(const auto& input) {
           .file_system_id = input.file_system_id,
           .machine_core_count = input.machine_core_count,
           .machine_memory_bytes = input.machine_memory_bytes,
-          .rack = input.rack};
+          .rack = input.rack,
+          .release = input.release};
 }
 
 std::string get_key(WorkerId id) { return format_text("{}{:010}", kKeyPrefix, id); }
@@ -177,6 +178,11 @@ void Membership::forget_unconfigured_workers() {
 uint64_t Membership::record_heartbeat(const WorkerDescription& description, const WorkerLoad& load) {
   const std::scoped_lock lock(mutex_);
   check_not_removed(removed_ids_, description.id);
+  if (description.feature_version < get_cluster_feature_version()) {
+    throw_error(ErrorCode::kConflict,
+                "{} has version={}, but the cluster was finalized with feature_version={}; upgrade it",
+                description.name, description.release, get_cluster_feature_version());
+  }
   const bool is_first_contact = contacted_ids_.insert(description.id).second;
   WorkerInfo& entry = entries_[description.id];
   if (!is_first_contact && entry.description.incarnation == description.incarnation) {

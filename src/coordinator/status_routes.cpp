@@ -1,6 +1,7 @@
 #include "coordinator/status_routes.h"
 
 #include "base/parallel.h"
+#include "base/program_version.h"
 #include "coordinator/api/batch_metrics.h"
 #include "coordinator/scheduling/scheduler.h"
 #include "coordinator/storage_service.h"
@@ -72,8 +73,10 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
   const bool is_inventory_pending = services.storage.is_inventory_pending();  // Before the figures that it qualifies.
   auto disk_problems = services.storage.list_disk_problems();
   Json workers = Json::array();
+  bool has_other_release = false;
   for (const WorkerInfo& worker : services.membership.list_workers()) {
     const WorkerDescription& description = worker.description;
+    has_other_release |= description.release != kProgramVersion.release;
     workers.push_back(
         {{"id", description.name},
          {"index", description.id},
@@ -83,6 +86,7 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
          {"pid", description.pid},
          {"data_directory", description.data_directory},
          {"state", get_worker_state_name(worker.state)},
+         {"version", description.release.empty() ? Json() : Json(description.release)},
          {"is_draining", worker.is_draining},
          {"thread_count", description.thread_count},
          {"memory_bytes", description.memory_cap_bytes},
@@ -101,7 +105,9 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
           {"refusal", refusal ? Json(*refusal) : Json()},
           {"is_confirmation_pending", is_confirmation_pending},
           {"epoch", services.store.get_epoch()},
+          {"version", kProgramVersion.release},
           {"feature_version", get_cluster_feature_version()},
+          {"is_finalized", get_cluster_feature_version() >= kProgramVersion.feature_version && !has_other_release},
           {"is_inventory_pending", is_inventory_pending},
           {"has_low_budget_tasks", services.scheduler.has_low_budget_tasks()},
           {"under_replicated_segment_count", services.storage.count_under_replicated_segments()},

@@ -12,6 +12,7 @@
 #include "coordinator/storage/storage_routes.h"
 #include "coordinator/storage/table_routes.h"
 #include "coordinator/storage/worker_sync.h"
+#include "coordinator/upgrade_service.h"
 
 namespace tercet {
 namespace {
@@ -55,6 +56,7 @@ struct StorageService::State {
     add_dataset_operations(http_server, catalog, runner, operations);
     add_table_routes(http_server, tables);
     start_token_service(http_server, rpc_server, catalog);
+    start_upgrade_service(config, membership, catalog, http_server);
     scheduling_thread = std::jthread(std::bind_front(&State::run_scheduling_loop, this));
   }
 

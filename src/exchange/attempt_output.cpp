@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/program_version.h"
 #include "base/resource_meter.h"
 #include "exchange/scratch_file.h"
 #include "rpc/wire.h"
@@ -35,8 +36,10 @@ struct ManifestFile {
   Bytes manifest;
 };
 
-// The seed rejects the outputs of a program with other messages.
-uint64_t compute_manifest_checksum(ByteSpan manifest) { return hash_bytes(manifest, kProtocolVersion); }
+// The seed rejects the outputs of another release.
+uint64_t compute_manifest_checksum(ByteSpan manifest) {
+  return hash_bytes(manifest, hash_bytes(view_bytes(kProgramVersion.release)));
+}
 
 }  // namespace
 

@@ -9,6 +9,7 @@
 #include "base/feature_version.h"
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "base/program_version.h"
 #include "metadata/value_reader.h"
 #include "rpc/socket.h"
 
@@ -60,9 +61,9 @@ std::string compute_record_checksum(Json record) {
 
 void check_format_version(const Json& record) {
   const int version = record.value("format_version", kFormatVersion);
-  check_input(version >= kUnsealedFormatVersion && version <= kFormatVersion,
+  check_input(version >= kUnsealedFormatVersion && std::cmp_less_equal(version, kProgramVersion.feature_version),
               "the catalog has format_version={}, but this program reads format_version={} to {}", version,
-              kUnsealedFormatVersion, kFormatVersion);
+              kUnsealedFormatVersion, kProgramVersion.feature_version);
 }
 
 // etcd's own record is lost with a rollback or `cluster recover`, so the coordinator's disk and the clock are lower
@@ -136,7 +137,8 @@ void LeaderLease::acquire_lease(const ProcessConfig& config, const TakeoverCondi
         (unchanged_poll_count >= kExitedLeasePollCount && is_connection_refused(leader.value("address", "")));
     const bool is_isolated = should_take_over && should_take_over(leader.value("epoch", uint64_t{0}));
     // A leader that an upgrade has missed refuses the upgraded workers.
-    const bool is_outdated = leader.value("format_version", kFormatVersion) < kFormatVersion;
+    const bool is_outdated =
+        leader.value("feature_version", leader.value("format_version", kFormatVersion)) < kFormatVersion;
     if (is_vacant || is_isolated || is_outdated) {
       // A checksum cannot reveal a missing entry; only the supervisor's comparison of the members does.
       // The member of a silent supervisor is used, since each read verifies its entries too, but not for a migration.
@@ -181,6 +183,7 @@ std::optional<Json> LeaderLease::read_verified_lease() {
 bool LeaderLease::take_over(const ProcessConfig& config, const Json& leader_entry, const Json& renewal_entry) {
   epoch_ = choose_epoch(parse_leader_record(leader_entry).value("epoch", uint64_t{0}), epoch_path_);
   Json fields = {{"format_version", kFormatVersion},
+                 {"feature_version", kProgramVersion.feature_version},
                  {"epoch", epoch_},
                  {"id", config.id},
                  {"address", config.address},

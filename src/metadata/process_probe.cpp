@@ -12,6 +12,7 @@
 #include "base/directory.h"
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "base/program_version.h"
 #include "metadata/data_directory.h"
 #include "rpc/client.h"
 #include "rpc/socket.h"
@@ -23,6 +24,13 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kBusyRetryDelay = 20ms;
 constexpr Duration kFirstCheckInterval = 250ms;
 constexpr Duration kMaxCheckInterval = 30s;
+
+struct ReadVersionRequest {
+  static constexpr std::string_view kMethod = "process.read_version";
+  struct Response {
+    std::string release;
+  };
+};
 
 uint64_t get_instance_id() {
   static const uint64_t instance_id = generate_random_bits() | 1;
@@ -114,7 +122,22 @@ void check_own_address(const ProcessConfig& config) {
 
 }  // namespace
 
+void add_version_probe(RpcServer& server) {
+  server.add_handler<ReadVersionRequest>(HandlerKind::kInline, [](auto, ByteSpan, Responder responder) {
+    responder.send_response(ReadVersionRequest::Response{std::string(kProgramVersion.release)});
+  });
+}
+
+std::optional<std::string> try_read_release(RpcClient& client, const std::string& address, Duration timeout) {
+  try {
+    return client.call_method(address, ReadVersionRequest{}, {.timeout = timeout}).release;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 void add_process_probes(RpcServer& server, const ProcessConfig& config) {
+  add_version_probe(server);
   server.add_handler<ProbeProcessRequest>(HandlerKind::kInline, [&config](auto request, ByteSpan, Responder responder) {
     responder.send_response(ProbeProcessRequest::Response{request.process_id == config.id ? get_instance_id() : 0,
                                                           is_local_ip_address(request.ip_address)});

@@ -45,6 +45,13 @@ struct FindForeignDirectoryRequest {
   };
 };
 
+class RpcClient;
+
+// Lets try_read_release ask this process. add_process_probes includes it.
+void add_version_probe(RpcServer& server);
+// Returns the ProgramVersion::release of the process at `address`, or nothing if it does not answer.
+std::optional<std::string> try_read_release(RpcClient& client, const std::string& address, Duration timeout);
+
 // `config` must outlive `server`.
 void add_process_probes(RpcServer& server, const ProcessConfig& config);
 

@@ -35,7 +35,9 @@ struct WorkerDescription {
   uint64_t file_system_id = 0;  // Equal for workers that share a file system.
   uint32_t machine_core_count = 0;
   uint64_t machine_memory_bytes = 0;
-  std::string rack;  // Empty if the cluster declares no racks.
+  std::string rack;     // Empty if the cluster declares no racks.
+  std::string release;  // These two are from its ProgramVersion.
+  uint32_t feature_version = 0;
 };
 
 struct WorkerLoad {

@@ -41,6 +41,10 @@ struct RpcConnection : ClientConnection {
   OpenSockets& sockets;
   decltype(OpenSockets::descriptors)::iterator socket_entry;
   SessionSecrets secrets;
+  // Every server of the cluster accepts it, so that the first request need not wait for the server's greeting.
+  const uint32_t protocol_version = get_cluster_feature_version() >= kProgramVersion.feature_version
+                                        ? kProgramVersion.protocol_version
+                                        : kMinProtocolVersion;
   uint64_t request_count = 0;
 };
 
@@ -146,7 +150,8 @@ struct PendingCall::State {
                   kMaxConnectionAttempts, context->tls ? "TLS" : "plaintext");
     }
     connection = std::make_unique<RpcConnection>(address, context->tls.get(), limits, context->sockets);
-    ClientGreeting greeting{.nonce = {generate_random_bits(), generate_random_bits()}};
+    ClientGreeting greeting{.version = connection->protocol_version,
+                            .nonce = {generate_random_bits(), generate_random_bits()}};
     connection->secrets = context->authenticator.derive_secrets(greeting.nonce);
     greeting.proof = connection->secrets.client_proof;
     if (context->caller.has_role_token()) {
@@ -183,9 +188,9 @@ struct PendingCall::State {
     ServerGreeting greeting;
     if (!read_frame(greeting)) return false;
     if (greeting.magic != kServerMagic) throw_error(ErrorCode::kUnavailable, "the peer is not a Tercet RPC server");
-    if (greeting.version != kProtocolVersion) {
+    if (greeting.version != connection->protocol_version) {
       throw_error(ErrorCode::kConflict, "the server has protocol version {} and this program has version {}",
-                  greeting.version, kProtocolVersion);
+                  greeting.version, connection->protocol_version);
     }
     if (greeting.proof != connection->secrets.server_proof) {
       throw_error(ErrorCode::kUnauthenticated, "the server has a different token");

@@ -34,6 +34,7 @@ constexpr auto kPermissions = std::to_array<Permission>({
     {"GET /v1/storage", kRead, "status.read"},
     {"PUT /v1/storage/settings", kAdmin, "settings.set"},
     {"POST /v1/recover", kAdmin, "cluster.recover"},
+    {"POST /v1/finalize", kAdmin, "cluster.finalize"},
     {"POST /v1/workers/{index}/drain", kAdmin, "worker.drain"},
     {"DELETE /v1/workers/{index}/drain", kAdmin, "worker.cancel-drain"},
     {"DELETE /v1/workers/{index}", kAdmin, "worker.remove"},
@@ -104,6 +105,7 @@ constexpr auto kPermissions = std::to_array<Permission>({
     {"export.ping", kRead},
     {"metadata.read_status", kRead},
     {"process.find_foreign_directory", kRead},
+    {"process.read_version", kRead},
 
     {"access.check_token", kCluster},
     {"access.report_denial", kCluster},

@@ -212,8 +212,9 @@ class RpcSession {
       caller_ = std::move(*caller);
       secrets_ = Authenticator(server_.options.access->get_key().sign_token(caller_)).derive_secrets(greeting.nonce);
     }
-    if (greeting.version == kProtocolVersion && greeting.proof == secrets_.client_proof) co_return true;
-    const ServerGreeting refusal;
+    protocol_version_ = std::clamp(greeting.version, kOldestProtocolVersion, kProgramVersion.protocol_version);
+    if (greeting.version == protocol_version_ && greeting.proof == secrets_.client_proof) co_return true;
+    const ServerGreeting refusal{.version = protocol_version_};
     co_await connection_.send_refusal(view_frame(refusal));
     co_return false;
   }
@@ -298,7 +299,8 @@ class RpcSession {
   Bytes encode_head(const Response& response, bool has_greeting) const {
     Bytes head;
     head.reserve(sizeof(ServerGreeting) + sizeof(ResponseHeader) + response.message.size());
-    if (has_greeting) head.append_range(view_frame(ServerGreeting{.proof = secrets_.server_proof}));
+    if (has_greeting)
+      head.append_range(view_frame(ServerGreeting{.version = protocol_version_, .proof = secrets_.server_proof}));
     head.append_range(view_frame(ResponseHeader{.status = response.status,
                                                 .message_size = static_cast<uint32_t>(response.message.size()),
                                                 .payload_size = get_payload_size(response.payload)}));
@@ -309,6 +311,7 @@ class RpcSession {
   ServerContext& server_;
   ServerConnection& connection_;
   SessionSecrets secrets_;
+  uint32_t protocol_version_ = 0;
   Caller caller_;
   std::shared_ptr<Call> call_;
   std::shared_ptr<DisconnectWatch> watch_ = std::make_shared<DisconnectWatch>();

@@ -6,12 +6,11 @@
 #include <boost/hash2/sha2.hpp>
 
 #include "base/error.h"
+#include "base/program_version.h"
 #include "base/types.h"
 
 namespace tercet {
 
-// Increment on any incompatible change to a frame. Messages change through base/feature_version.h.
-inline constexpr uint32_t kProtocolVersion = 7;
 inline constexpr uint32_t kClientMagic = 0x43435254;      // "TRCC"
 inline constexpr uint32_t kRoleClientMagic = 0x52435254;  // "TRCR"
 inline constexpr uint32_t kServerMagic = 0x53435254;      // "TRCS"
@@ -34,8 +33,8 @@ using GreetingClaims = std::array<char, 96>;
 
 struct ServerGreeting {
   uint32_t magic = kServerMagic;
-  uint32_t version = kProtocolVersion;
-  uint64_t proof = 0;  // 0 if the client is refused.
+  uint32_t version = kProtocolVersion;  // The client's, or else the nearest one that the server accepts.
+  uint64_t proof = 0;                   // 0 if the client is refused.
 };
 
 // Followed by the method, the message and the payload. A role token's client may append a capability to the method.

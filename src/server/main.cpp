@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/memory.h"
+#include "base/program_version.h"
 #include "base/standard_descriptors.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/jobs/memory_failure.h"
@@ -96,8 +97,8 @@ void disable_stack_cache(char** arguments) {
   }
   if (config.memory_bytes > 0) limit_process_memory(config.memory_bytes);
   if (const std::string host = get_address_host(config.address); host.starts_with("127.")) set_source_host(host);
-  spdlog::info("started version={} pid={} address={} vector_target={}", TERCET_VERSION, getpid(), config.address,
-               limit_vector_target());
+  spdlog::info("started version={} pid={} address={} vector_target={}", kProgramVersion.release, getpid(),
+               config.address, limit_vector_target());
   monitor_own_address(config);
   monitor_control_move(config);
   const Path program = std::filesystem::read_symlink("/proc/self/exe");
@@ -120,7 +121,7 @@ int main(int argument_count, char** arguments) {
   using namespace tercet;
   reserve_standard_descriptors();
   if (argument_count != 2 || arguments[1][0] == '-') {
-    std::println(stderr, "tercet-server {}\nUsage: tercet-server CONFIG.json", TERCET_VERSION);
+    std::println(stderr, "tercet-server {}\nUsage: tercet-server CONFIG.json", kProgramVersion.release);
     return kUsageExitStatus;
   }
   std::signal(SIGPIPE, SIG_IGN);

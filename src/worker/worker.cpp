@@ -9,6 +9,7 @@
 #include "base/failpoint.h"
 #include "base/page_pool.h"
 #include "base/parallel.h"
+#include "base/program_version.h"
 #include "base/resource_meter.h"
 #include "base/units.h"
 #include "base/write_pacing.h"
@@ -51,6 +52,8 @@ class LeaderSession {
     request_.description = {config.index,          incarnation, config.id,           config.machine,     config.address,
                             config.data_directory, getpid(),    config.thread_count, config.memory_bytes};
     request_.description.rack = config.rack;
+    request_.description.release = kProgramVersion.release;
+    request_.description.feature_version = kProgramVersion.feature_version;
     request_.description.machine_core_count = get_cpu_count();
     request_.description.machine_memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   }
@@ -246,7 +249,7 @@ void run_worker(const ProcessConfig& config, const std::function<void()>& restar
     runner.collect_metrics(page);
   };
   add_monitoring_routes(http_server, collect_metrics, [&] {
-    if (session.is_removed()) return std::string("this worker was decommissioned");
+    if (session.is_removed()) return std::string("this worker was decommissioned, or has missed a finalized upgrade");
     const std::string disk_error = disks.get_error();
     return session.is_connected() || !disk_error.empty() ? disk_error : "no leader answers";
   });

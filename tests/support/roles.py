@@ -17,7 +17,9 @@ from support.etcd import create_tls_context
 from support.http_api import get_token
 
 ERROR_CODES = re.findall(r'"(\w+)"', (REPOSITORY_DIRECTORY / "src/base/error.cpp").read_text().partition("});")[0])
-PROTOCOL_VERSION = int(re.search(r"kProtocolVersion = (\d+)", (REPOSITORY_DIRECTORY / "src/rpc/wire.h").read_text())[1])
+PROTOCOL_VERSION = int(
+    re.search(r"kProtocolVersion = (\d+)", (REPOSITORY_DIRECTORY / "src/base/program_version.h").read_text())[1]
+)
 AUDIT_PATTERN = re.compile(r" event=audit token=(\S+) action=(\S+) object=(.*) outcome=(\w+)\n")
 
 

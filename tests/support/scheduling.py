@@ -15,6 +15,7 @@ LONG_MODULES = {
     "test_independent",
     "test_nights",
     "test_rollback_witnesses",
+    "test_rolling_upgrade",
     "test_small_leader",
     "test_stalls",
     "test_status_page",

@@ -32,8 +32,8 @@ class BucketStager final : public PartStager {
       if (file.is_in_gap) file.version = read_etag(upload);
       file.source = name;
     }
-    const Bytes record = encode_stored_record(
-        StagedUploads{index_, report_hash, std::move(files), {std::from_range, uploads_}}, kNewestFeatureVersion);
+    const Bytes record =
+        encode_stored_record(StagedUploads{index_, report_hash, std::move(files), {std::from_range, uploads_}});
     get_object_client().write_object(staging_.get_url() / kPartsPrefix / std::to_string(index_), view_text(record));
     remove_late_writes();
   }
@@ -126,8 +126,7 @@ std::vector<StagedUploads> BucketStaging::read_parts() const {
 }
 
 void BucketStaging::write_assembly(const BucketAssembly& assembly) const {
-  get_object_client().write_object(url_ / kAssemblyName,
-                                   view_text(encode_stored_record(assembly, kNewestFeatureVersion)));
+  get_object_client().write_object(url_ / kAssemblyName, view_text(encode_stored_record(assembly)));
 }
 
 std::optional<BucketAssembly> BucketStaging::read_assembly() const {

@@ -76,7 +76,7 @@ class DirectoryStager final : public PartStager {
       for (const auto& [index, file] : std::views::enumerate(files)) {
         if (!file.partition_words.empty()) file.version = read_file_version(get_partition_file_path(path_, index));
       }
-      write_file_durably(path_ / kPartitionListName, encode_stored_record(files, kNewestFeatureVersion), 0666);
+      write_file_durably(path_ / kPartitionListName, encode_stored_record(files), 0666);
     }
     try {
       fs::rename(path_, path_.parent_path() / format_text("{}-{}-{}", index_, record_count, report_hash));

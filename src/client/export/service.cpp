@@ -44,6 +44,7 @@ class ExportService {
                  .memory_bytes = get_memory_bytes(config) / 4,
                  .max_request_bytes = get_memory_bytes(config) / 8,
                  .access = access_}) {
+    add_version_probe(server_);
     server_.add_handler<PingExporterRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
       responder.send_response(PingExporterRequest::Response{has_directory_request(), file_system_id_});
     });

@@ -67,7 +67,8 @@ void read_repair(BatchRun& original, MetadataStore& store, FieldReader& reader, 
     const JobSpec& job = table.get_manifest().jobs[index];
     return job.kind == "sort" ? table.get_planning_inputs().value().sort_reuses.contains(index) : job.is_incremental;
   };
-  if (table.get_planning_inputs() && std::ranges::none_of(std::views::keys(submission.repair->jobs), is_incremental)) {
+  if (find_first_replayable_revision(submission) == 0 &&
+      std::ranges::none_of(std::views::keys(submission.repair->jobs), is_incremental)) {
     request.manifest = table.get_manifest_document();
     request.repaired_submission = std::move(submission);
   } else {

@@ -3,13 +3,14 @@
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "base/program_version.h"
 #include "migrations/batch_migration.h"
 
 namespace tercet {
 namespace {
 
-std::string_view get_planner_version() {
-  return evaluate_failpoint("batch.change_planner_version") ? "next\n" : TERCET_VERSION "\n";
+std::string get_planner_version() {
+  return format_text("{}\n", evaluate_failpoint("batch.change_planner_version") ? "next" : kProgramVersion.release);
 }
 
 }  // namespace
@@ -39,18 +40,23 @@ template LedgerCheckpoint decode_record(ByteSpan);
 
 Bytes encode_planning_inputs(const PlanningInputs& inputs) {
   Bytes bytes(std::from_range, get_planner_version());
-  MessageWriter{bytes}(inputs);
+  bytes.append_range(encode_stored_record(inputs));
   return bytes;
 }
 
 std::optional<PlanningInputs> try_decode_planning_inputs(ByteSpan bytes) {
-  const std::string_view planner_version = get_planner_version();
-  if (!view_text(bytes).starts_with(planner_version)) return std::nullopt;
-  try {
-    return decode_message<PlanningInputs>(bytes.subspan(planner_version.size()));
-  } catch (const Error&) {  // Two development builds can have one version number.
-    return std::nullopt;
+  const ByteSpan record = bytes.subspan(view_text(bytes).find('\n') + 1);
+  if (record.empty() || !find_stored_record_version(record)) return std::nullopt;
+  return decode_stored_record<PlanningInputs>(record);
+}
+
+uint32_t find_first_replayable_revision(const BatchSubmission& submission) {
+  const std::string planner_version = get_planner_version();
+  for (uint32_t revision = submission.revisions.size(); revision > 0; --revision) {
+    if (!view_text(submission.revisions[revision - 1].planning_inputs).starts_with(planner_version))
+      return revision + 1;
   }
+  return view_text(submission.planning_inputs).starts_with(planner_version) ? 0 : 1;
 }
 
 }  // namespace tercet

@@ -23,9 +23,11 @@ struct PlanningInputs {
   SortReuses sort_reuses;
 };
 
-// Only the planners that wrote a ledger can replay it, so these inputs have no migration: decoding returns nullopt if
-// another version of the program encoded them.
+// The encoding names the release. Decoding returns nullopt for releases before 0.4.0, whose inputs had no version.
 Bytes encode_planning_inputs(const PlanningInputs& inputs);
 std::optional<PlanningInputs> try_decode_planning_inputs(ByteSpan bytes);
+
+// Only the release that wrote a ledger can replay it. Returns the revision after the last one of another release, or 0.
+uint32_t find_first_replayable_revision(const BatchSubmission& submission);
 
 }  // namespace tercet

@@ -60,6 +60,23 @@ bool needs_snapshot(const JobEntry& job) {
              : job.report["is_invalid"] == false;
 }
 
+// An earlier leader can have committed a job's output without storing its outcome, and another release may divide the
+// rows into other parts. Returns false while the leader does not serve.
+bool try_delete_unfinished_outputs(StorageService& storage, JobTable& table) {
+  std::vector<JobIndex> indexes;
+  for (const auto lock = table.lock_jobs(); const JobEntry& job : table.list_jobs()) {
+    if (job.spec.has_parts && !job.lifecycle.has_outcome()) indexes.push_back(job.spec.index);
+  }
+  if (!storage.is_serving()) return false;
+  try {
+    for (const JobIndex index : indexes) storage.delete_output(get_output_id(table.get_submission(), index));
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kConflict) throw;
+    return false;
+  }
+}
+
 uint64_t measure_record_bytes(const JobRecord& record) {
   return record.report_text.size() + encode_message(record.output).size();
 }
@@ -99,10 +116,14 @@ void BatchRun::end_abandoned_jobs() {
 
 void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
   const std::optional<PlanningInputs>& inputs = table_->get_planning_inputs();
-  if (!inputs) {
+  const BatchSubmission& submission = table_->get_submission();
+  const uint32_t first_revision = find_first_replayable_revision(submission);
+  // A repair needs the part boundaries of the release that planned it.
+  if (!inputs || (submission.repair && first_revision > 0)) {
     for (const auto lock = table_->lock_jobs(); JobEntry& job : table_->list_jobs()) {
       job.lifecycle.end_with_error(OutcomeKind::kAborted,
-                                   "the cluster was upgraded while it ran; `tercet batch rerun` runs it again");
+                                   format_text("the cluster was upgraded while it ran; `tercet batch {}` runs it again",
+                                               submission.repair ? "repair" : "rerun"));
     }
     return;
   }
@@ -119,9 +140,15 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
   if (!is_resumed) BatchStore(services_.store).write_batch(table_->get_submission(), get_summary());
   evaluate_failpoint("batch.after_submit");
   snapshots_ = snapshots;
-  queue_plans(std::move(planning), 0, is_resumed);
-  for (uint32_t revision = 1; revision <= table_->get_submission().revisions.size(); ++revision)
+  if (first_revision == 0) queue_plans(std::move(planning), 0, is_resumed);
+  for (uint32_t revision = std::max(first_revision, 1U); revision <= submission.revisions.size(); ++revision)
     queue_plans(plan_revision(revision), revision, is_resumed);
+  // No partial result of another release is used: its jobs start again, unless their export is complete.
+  for (const auto lock = table_->lock_jobs(); JobEntry& job : table_->list_jobs()) {
+    if (job.revision >= first_revision || job.lifecycle.has_outcome()) continue;
+    job.needs_revision = !job.committed_output;
+    if (job.committed_output) job.lifecycle.end_job({});
+  }
 }
 
 PlanningResult BatchRun::plan_revision(uint32_t revision) const {
@@ -140,6 +167,12 @@ void BatchRun::revise_plans() {
   const auto needs_revision = [](const JobEntry& job) { return job.needs_revision && job.can_be_revised(); };
   if (std::ranges::none_of(table_->list_jobs(), needs_revision)) return;
   const BatchSubmission& submission = table_->get_submission();
+  const bool has_other_release = find_first_replayable_revision(submission) > submission.revisions.size();
+  if (has_other_release) {
+    lock.unlock();
+    if (!try_delete_unfinished_outputs(services_.storage, *table_)) return;
+    lock.lock();
+  }
   const ClusterProfile latest_cluster = table_->get_cluster_profile(submission.revisions.size());
   const std::optional<ClusterProfile> lower_cluster = try_lower_memory_cap(services_, latest_cluster);
   PlanningInputs inputs{.cluster = lower_cluster.value_or(latest_cluster)};
@@ -149,7 +182,7 @@ void BatchRun::revise_plans() {
     DiscardedWork& work = revision.jobs[job.spec.index] = job.measure_discarded_work(services_.scheduler);
     if (!job.reuse) continue;
     SortReuse& reuse = inputs.sort_reuses[job.spec.index] = *job.reuse;
-    if (job.lost_days.empty()) continue;
+    if (job.lost_days.empty() && !(has_other_release && snapshots_.contains(job.spec.dataset))) continue;
     // The first plan has shuffled less than the job's input, since it omitted the kept days.
     if (!reuse.has_lost_days && work.shuffle_count > job.discarded_work.shuffle_count) --work.shuffle_count;
     reuse = revise_sort_reuse(job.spec, *snapshots_.at(job.spec.dataset), reuse, job.lost_days);

@@ -32,6 +32,11 @@ bool may_have_read_input(const StageMeasurement& checkpoint) {
   return has_traffic(checkpoint, &JobMeasurement::transferred_bytes) || !checkpoint.unmeasured_attempts.empty();
 }
 
+// Each release numbers a batch's plans from 0, and a revision belongs to one release.
+std::string get_plan_name(uint32_t plan_index, uint32_t revision) {
+  return revision == 0 ? std::to_string(plan_index) : format_text("{}.{}", plan_index, revision);
+}
+
 }  // namespace
 
 PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
@@ -44,10 +49,11 @@ PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table
       dataset_(table_->get_planning_inputs()->datasets.at(table_->get_manifest().jobs.at(plan.jobs.at(0)).dataset)),
       plan_(std::move(plan)),
       // The submission time tells apart two batches that reuse an expired ID.
-      id_(format_text("{}/{}/{}", submission_.id, submission_.submit_unix_ms, plan_index)),
+      id_(format_text("{}/{}/{}", submission_.id, submission_.submit_unix_ms, get_plan_name(plan_index, revision))),
       scheduler_(services.scheduler),
       ledger_(services.store,
-              format_text("{}{}/{}/", get_ledger_prefix(submission_.id), submission_.instance_id, plan_index),
+              format_text("{}{}/{}/", get_ledger_prefix(submission_.id), submission_.instance_id,
+                          get_plan_name(plan_index, revision)),
               is_resumed, !submission_.is_query()) {
   const Manifest& manifest = table_->get_manifest();
   TimePruner pruner(dataset_);

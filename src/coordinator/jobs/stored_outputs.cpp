@@ -45,7 +45,7 @@ void migrate_outputs(StorageService& storage, BatchStore& store) {
     const std::vector<JobRecord> jobs = store.read_jobs(batch_id);
     if (jobs.empty()) continue;
     const BatchSubmission submission = store.read_batch(batch_id);
-    // Only a batch of this release has planning inputs.
+    // Only a batch of release 0.4.0 or later has planning inputs.
     if (try_decode_planning_inputs(submission.planning_inputs) || submission.is_streaming) continue;
     for (const JobRecord& job : jobs) {
       const std::string job_id = get_job_id(batch_id, job.index);

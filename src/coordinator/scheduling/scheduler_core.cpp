@@ -1,5 +1,6 @@
 #include "coordinator/scheduling/scheduler_core.h"
 
+#include "base/program_version.h"
 #include "coordinator/scheduling/round_placement.h"
 #include "coordinator/scheduling/scan_placement.h"
 
@@ -44,6 +45,11 @@ void SchedulerCore::apply_event(WorkerEvent event) {
     link_monitor_.record_probe_result(*result);
   } else {
     auto& report = std::get<ProgressReported>(event);
+    if (const std::string& release = workers_.get_worker(report.worker).description.release;
+        !release.empty() && release != kProgramVersion.release) {
+      other_release_worker_ = report.worker;
+      other_release_time_ = time_.now;
+    }
     workers_.set_cpu_pool(report.worker, report.cpu_pool_id);
     apply_cpu_wait_policy(workers_, report.tasks);
     stall_detector_.record_heartbeat(report);
@@ -88,6 +94,11 @@ std::vector<AddressedCommand> SchedulerCore::run_pass() {
   if (!isolated_ids.empty()) speed_monitor_.discard_partition_evidence();
   graph_.propagate_requirements();
   const std::vector<const Stage*> stages = graph_.list_active_stages();
+  // A stage may need workers of the other release, for as long as the upgrade takes, so its stall timeout does not run.
+  if (other_release_time_ && time_.now - *other_release_time_ > time_.heartbeat_timeout) other_release_time_.reset();
+  if (other_release_time_) {
+    for (const Stage* stage : stages) graph_.clear_blockage(*stage);
+  }
   // A short batch can end between two checks of the speeds.
   if (!workers_.get_slow_links().empty()) speed_monitor_.add_costs(stages, 0);
   if (time_.now >= rebalance_time_) {
@@ -134,6 +145,11 @@ StageStatus SchedulerCore::get_stage_status(const Stage& stage) const {
     if (status.stall_reason.empty() && input->is_active()) {
       status.stall_reason = input->get_retry_policy().get_blockage_cause();
     }
+  }
+  if (other_release_time_ && stage.get_retry_policy().has_been_blocked() && !stage.has_running_attempts()) {
+    const WorkerDescription& worker = workers_.get_worker(other_release_worker_).description;
+    status.stall_reason = format_text("an upgrade is in progress: the leader has version={}, and {} has version={}",
+                                      kProgramVersion.release, worker.name, worker.release);
   }
   if (!stage.is_scan()) return status;
   const auto record_count = static_cast<double>(std::max<uint64_t>(stage.get_coverage().record_count, 1));

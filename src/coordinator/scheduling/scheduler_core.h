@@ -49,6 +49,9 @@ class SchedulerCore {
   TimePoint adoption_end_time_;
   size_t max_responsive_count_ = 0;
   bool has_absent_members_ = true;  // They have had no session with this leader.
+  // The last heartbeat of a worker that gets no tasks because it runs another release.
+  WorkerId other_release_worker_ = 0;
+  std::optional<TimePoint> other_release_time_;
 };
 
 }  // namespace tercet

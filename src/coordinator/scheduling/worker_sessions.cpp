@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "base/program_version.h"
+
 namespace tercet {
 namespace {
 
@@ -145,6 +147,8 @@ std::vector<WorkerId> WorkerSessions::list_responsive_workers(std::span<const Wo
     if (member.state != WorkerState::kUp || entry == sessions_.end()) continue;
     const Session& session = entry->second;
     if (session.incarnation != member.description.incarnation) continue;
+    // The kernels of another release could return partial results that pass every check and merge wrongly.
+    if (member.description.release != kProgramVersion.release) continue;
     if (session.held_poll || session.response_time >= min_response_time) workers.push_back(entry->first);
   }
   return workers;

@@ -35,7 +35,7 @@ void CatalogLog::adopt_history(CatalogHistory history) {
   history.read_updates(store_);
   if (history.stream.empty()) {
     catalog_.position.history_hash = generate_random_bits();
-    catalog_.feature_version = kNewestFeatureVersion;
+    catalog_.feature_version = kMinRunningFeatureVersion;  // etcd may have been lost during an upgrade.
     store_.commit_writes(make_checkpoint_batch(catalog_));
     history.read_updates(store_);
   }

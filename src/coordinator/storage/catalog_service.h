@@ -27,6 +27,7 @@ class CatalogService {
   const DatasetCatalog& get_catalog() const { return log_.get_catalog(); }
   const CatalogLog& get_log() const { return log_; }
   void append_change(const CatalogChange& change) { log_.append_change(change); }
+  void raise_feature_version(Lock& lock, FeatureVersion version) { log_.raise_feature_version(lock, version); }
   // Waits until etcd has all changes appended so far.
   void wait_until_durable(Lock& lock) { log_.wait_until_durable(lock); }
   // Waits up to kRequestWaitTime until recorders in two domains, and enough witnesses, have the change with `index`.

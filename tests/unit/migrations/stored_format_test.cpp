@@ -16,7 +16,8 @@
 namespace tercet {
 namespace {
 
-// Raise it with each release that raises kNewestFeatureVersion, and add the lines that the test then prints.
+// Raise it with each release that raises kNewestFeatureVersion, and add the lines that the test then prints. From
+// version 6 on, also add PlanningInputs and the RPC requests and responses, which then pass between two releases.
 constexpr FeatureVersion kLastReleasedVersion = 5;
 
 constexpr std::string_view kReleasedLayouts =
