@@ -54,4 +54,6 @@ That run also overstated the reads of ten windows. Windows now need single-threa
 At 20,000 operations per second, a window's 15 reads per segment also cost most of what the scratch files do.
 On 50 machines a window took 26 s for 11 s of disk time, probably because each simulated message takes 5 s.
 
+[Windows on full machines](windows-on-full-machines.md) describes how they later won.
+
 Not built: one shuffle for sorts with a common leading column, and windows for sorts that lead with the time.
