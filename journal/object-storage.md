@@ -47,6 +47,8 @@ Throttling is 503 `SlowDown`, to be retried with exponential backoff. Only MinIO
 
 - The SDK does not retry an error whose name it does not know, even with status 503. A MinIO that was starting failed 2 of 18 exports with
   `XMinioServerNotInitialized`. The status now decides too.
+- A MinIO that was killed while it created an upload left an empty metadata file, in one of 20 runs. It lists such an upload and answers an abort
+  with 204, but keeps the file. The upload has no parts, and the tests do not count it.
 - From reading: a lock's renewal can take effect after its client was killed. A conflict therefore needs two renewals.
 
 ## Speed

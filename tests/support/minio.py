@@ -49,7 +49,13 @@ class Minio(MinioServer):
 
     def list_open_uploads(self):
         """MinIO's API lists uploads only by whole key, so this reads its directory."""
-        return [path.parent for path in self.directory.glob("data/.minio.sys/multipart/*/*/xl.meta")]
+        uploads = []
+        for path in self.directory.glob("data/.minio.sys/multipart/*/*/xl.meta"):
+            # A server that is killed while it creates an upload can leave an empty file, which no request removes.
+            with contextlib.suppress(FileNotFoundError):
+                if path.stat().st_size > 0:
+                    uploads.append(path.parent)
+        return uploads
 
     def connect_duckdb(self):
         config = {"autoinstall_known_extensions": False, "allow_unsigned_extensions": True, "threads": 2}
