@@ -48,12 +48,8 @@ ScanTiming choose_timing(const TaskGraph& graph, const Stage& scan) {
   }
   std::vector<const Stage*> rounds = graph.list_consumers(*previous_scan);
   std::erase_if(rounds, [](const Stage* round) { return !round->has_parts() || round->is_stopped(); });
-  if (compute_remaining_share(rounds) <=
-      (getenv("CR") ? atof(getenv("CR")) : kConcurrentRoundSpeed) * (1 - scan.get_status().progress))
+  if (compute_remaining_share(rounds) <= kConcurrentRoundSpeed * (1 - scan.get_status().progress))
     return ScanTiming::kDue;
-  else if (false)  // TRACE
-    if (compute_remaining_share(rounds) <= kConcurrentRoundSpeed * (1 - scan.get_status().progress))
-      return ScanTiming::kDue;
   // A suspect's output blocks its readers already during the grace period.
   const auto is_unreachable = [&](const UnitTable::Attempt& output) {
     return graph.get_workers().get_worker(output.worker).suspect_time.has_value();
@@ -69,7 +65,6 @@ ScanTiming choose_timing(const TaskGraph& graph, const Stage& scan) {
 
 void ScanDeferral::defer_scans(std::span<const Stage* const> active_stages) {
   deferred_stages_.clear();
-  if (getenv("NODEFER")) return;  // TRACE
   const auto previous_due_scans = std::exchange(due_scans_, {});
   if (graph_.get_workers().get_workers().size() < kMinWorkerCount) return;
   for (const Stage* stage : active_stages) {
