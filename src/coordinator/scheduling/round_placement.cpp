@@ -210,11 +210,11 @@ bool needs_backup_after_stop(const TaskGraph& graph, const ScheduledTask& task) 
 // A task that is merely large, or that waits for a lost source, would not end sooner on another worker.
 bool is_straggler(const TaskGraph& graph, const ScheduledTask& task, const AttemptSample& median) {
   const TaskProgress& progress = task.progress;
-  const double seconds = progress.get_service_seconds();
+  const double seconds = progress.get_service_seconds() - task.unblocked_service_seconds;
   if (!progress.input.unreachable_sources.empty() || seconds < kMinStragglerSeconds) return false;
   if (graph.get_workers().get_worker(task.worker).slowdown) return seconds > median.run_seconds;
   const double max_seconds = std::max(kMinStragglerSeconds, kStragglerDurationFactor * median.run_seconds);
-  if (task.get_idle_seconds(graph.get_time().now) > max_seconds) return true;
+  if (std::min(task.get_idle_seconds(graph.get_time().now), seconds) > max_seconds) return true;
   const double rate = static_cast<double>(progress.work_count) / seconds;
   return seconds > max_seconds && rate * median.run_seconds < kStragglerRateShare * median.work_count;
 }

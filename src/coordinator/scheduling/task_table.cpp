@@ -9,6 +9,11 @@ namespace {
 constexpr double kMinRateWindowSeconds = 4;
 constexpr double kRateWindowShare = 1.0 / 16;
 
+bool is_waiting_for_recovery(const ScheduledTask& task, const InputProgress& input) {
+  return !input.unreachable_sources.empty() ||
+         ((input.has_failed_source() || input.awaited_source != 0) && !task.get_first_stage().has_all_inputs());
+}
+
 }  // namespace
 
 ScheduledTask& TaskTable::add_attempt(TaskId task_id, WorkerId worker, AttemptId id, const Stage& stage,
@@ -66,6 +71,8 @@ bool TaskTable::record_progress(ScheduledTask& task, const TaskProgress& progres
     const double wait_seconds = progress.disk_wait_seconds - task.progress.disk_wait_seconds;
     task.disk_wait_share += weight * (wait_seconds / interval_seconds - task.disk_wait_share);
   }
+  if (is_waiting_for_recovery(task, task.progress.input) || is_waiting_for_recovery(task, progress.input))
+    task.unblocked_service_seconds = service_seconds;
   task.progress = progress;
   return has_advanced;
 }

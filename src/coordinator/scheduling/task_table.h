@@ -21,11 +21,12 @@ struct ScheduledTask {
   TimePoint assign_time;
   TimePoint advance_time;  // When its progress counter last increased.
   TaskProgress progress;
-  double advance_cpu_wait_seconds = 0;  // TaskProgress::cpu_wait_seconds at `advance_time`.
-  double record_count = 0;              // A scan's estimated input.
-  double records_per_second = 0;        // A scan's moving average.
-  double disk_wait_share = 0;           // Of a scan's time, likewise.
-  uint64_t pending_removal_id = 0;      // Of a ScanUpdate that the worker has not answered.
+  double advance_cpu_wait_seconds = 0;   // TaskProgress::cpu_wait_seconds at `advance_time`.
+  double record_count = 0;               // A scan's estimated input.
+  double records_per_second = 0;         // A scan's moving average.
+  double disk_wait_share = 0;            // Of a scan's time, likewise.
+  double unblocked_service_seconds = 0;  // A reader's service time when it last waited for a lost source.
+  uint64_t pending_removal_id = 0;       // Of a ScanUpdate that the worker has not answered.
   bool is_recalled = false;
 
   bool has_started() const { return progress.run_seconds > 0; }

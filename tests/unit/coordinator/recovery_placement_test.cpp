@@ -158,6 +158,33 @@ TEST_F(RecoveryPlacementTest, QueuedScanRecoveryKeepsItsUnits) {
   lose_worker_and_expect_recovery(0);
 }
 
+TEST_F(RecoveryPlacementTest, WaitForALostSourceDoesNotMakeAReaderAStraggler) {
+  start_readers();
+  TaskGraph& graph = core_.get_graph();
+  for (const WorkerId worker : {1, 3}) {
+    const AttemptName name{.id = readers_.at(worker),
+                           .units = graph.get_tasks().get_attempt_task(readers_.at(worker)).get_units()};
+    core_.apply_event(AttemptsEnded{worker, {{.name = name, .state = AttemptState::kSucceeded, .run_seconds = 0.01}}});
+  }
+  auto run_reader = [&, run_seconds = 0.0](Duration duration, InputProgress input) mutable {
+    time_.now += duration;
+    run_seconds += convert_to_seconds(duration);
+    core_.apply_event(ProgressReported{
+        .worker = 2,
+        .tasks = {{.id = readers_.at(2), .run_seconds = run_seconds, .work_count = 1, .input = std::move(input)}}});
+  };
+  graph.abandon_attempt(sources_.at(kLostWorker));
+  const std::vector<AddressedCommand> recoveries = run_pass();
+  run_reader(4s, {.lost_sources = {sources_.at(kLostWorker)}});
+  finish_tasks(recoveries);
+  run_reader(500ms, {});
+  run_pass();
+  EXPECT_EQ(graph.get_stage("plan", 1).get_backup_count(), 0);
+  run_reader(2s, {});
+  EXPECT_THAT(run_pass(), SizeIs(1));
+  EXPECT_EQ(graph.get_stage("plan", 1).get_backup_count(), 1);
+}
+
 TEST_F(RecoveryPlacementTest, InputThatCompletedUnderAnEarlierLeaderIsARecovery) {
   add_stage(0, 0, {}, true);
   add_stage(1, 1, {0}, true);
