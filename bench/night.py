@@ -63,6 +63,7 @@ COLD_SITE = Site(
 )
 VARIANTS = {
     "night": Variant(SITE),
+    "copies-3": Variant(replace(SITE, replica_count=3)),
     "repeat": Variant(replace(SITE, step_seconds=1), flows_per_worker=10**9, is_repeat=True),
     "memory-32gb": Variant(replace(SITE, memory_bytes=32 * 10**9)),
     "free-4tb": Variant(replace(SITE, free_disk_bytes=4 * 10**12)),

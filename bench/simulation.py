@@ -35,6 +35,7 @@ class Site:
     max_seconds: float  # A longer run fails.
     uplink_bytes_per_second: float | None = None  # Of a rack, in each direction.
     has_tls: bool = True
+    replica_count: int = 0  # At least 3, or 0 for the default of a new dataset.
     has_shared_exports: bool = False  # Otherwise a lost machine takes its exported parts with it.
 
 

@@ -27,7 +27,7 @@ Faults are never permanent here. One in ten of 300 would leave 20 of 200 workers
 ## Results
 
 With 50 workers and the same fault rate per machine, faults cost 1.14 and 1.26 times; the simulation gives 1.18 and 1.12. Its times are 17% and 19% too low
-without faults, and 14% and 28% with them. **The final set-up has not run with 200 workers.**
+without faults, and 14% and 28% with them. `scans-during-recoveries.md` has a run with 200 workers.
 
 A fault-free run still called a worker slow 26 times. The first 17 were mostly at a speed of 0.21-0.25, probably because a scan that shares its disk
 with fetches and exports is compared with those that ran alone. That may explain part of the simulation's error.

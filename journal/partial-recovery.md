@@ -42,7 +42,7 @@ figures, went from 1.52-1.68 to 1.34-1.46 times. It was not measured on real pro
 
 ## Not built
 
-- More copysets: the yearly risk of data loss was not computed, so the placement is unchanged.
+- More copysets: see `fourth-copy.md`.
 - Swapping out a blocked reader, to avoid its cancellation. Its small heap blocks would stay, and a worker of 32 MiB has no room for them.
 
 ## The aborts on 4,000 machines

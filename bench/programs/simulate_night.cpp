@@ -76,6 +76,7 @@ Scenario parse_scenario(const Json& request) {
                                 .disk_operations_per_second = site.at("disk_operations_per_second"),
                                 .has_tls = site.at("has_tls"),
                                 .free_disk_bytes = site.at("free_disk_bytes")},
+                    .replica_count = site.at("replica_count"),
                     .has_shared_exports = site.at("has_shared_exports"),
                     .step_seconds = site.at("step_seconds"),
                     .max_seconds = site.at("max_seconds")};

@@ -73,7 +73,9 @@ void ModelStorage::add_further_copies() {
   std::vector<WorkerId> fallback_order(scenario_.worker_count);
   std::ranges::iota(fallback_order, 0);
   std::ranges::sort(fallback_order, {}, mix_bits);
-  const uint32_t replica_count = choose_default_replica_count(scenario_.worker_count, scenario_.rack_count);
+  const uint32_t replica_count = scenario_.replica_count != 0
+                                     ? std::min(scenario_.replica_count, scenario_.rack_count)
+                                     : choose_default_replica_count(scenario_.worker_count, scenario_.rack_count);
   const auto get_rack = [&](WorkerId worker) { return worker % scenario_.rack_count; };
   for (size_t index = 0; index < copysets_.size(); ++index) {
     for (size_t offset = 0; copysets_[index].size() < replica_count; ++offset) {

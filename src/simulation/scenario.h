@@ -86,6 +86,7 @@ struct Scenario {
   uint32_t rack_count = 0;  // At least 3, and a divisor of `worker_count`.
   MachineModel machine;
   double uplink_bytes_per_second = std::numeric_limits<double>::infinity();  // Of each rack, in each direction.
+  uint32_t replica_count = 0;       // At least 3, or 0 for the default of a new dataset.
   bool has_shared_exports = false;  // Otherwise a lost machine takes the parts that it has exported with it.
   std::vector<DatasetModel> datasets;
   std::vector<PlanModel> plans;
