@@ -9,3 +9,12 @@ such an entry, unless the retraction was undone or the file was stored again. It
 
 Two other keys were considered but not built. The retraction's path misses a copy such as `old.csv`. The content key covers the signs, so it
 would cost each retraction a second checksum. The chosen key misses a retraction in another format, which therefore still leads to the refusal.
+
+## The second retraction
+
+A retraction is a stored file too. So the retraction of the second version looked like the first retraction after growth, and was refused.
+With `--skip-stored`, it cancelled only the added rows.
+
+A file that is stored in full after its predecessor's retraction now leaves a *successor* entry. A retraction of exactly its records is stored in
+full, unless its path has had another retraction since. The first idea was to accept every retraction that cancels a whole stored file. That would cancel rows twice
+when a retraction file grows until it equals the stored one; tests/test_ingest_spool_changes.py has both cases.

@@ -167,6 +167,29 @@ def test_a_retraction_in_another_format_and_order_cancels_a_file(spool, has_sign
     assert spool.read_values() == [1, 2, 3, 4]
 
 
+@pytest.mark.parametrize("options", [[], ["--skip-stored"]])
+def test_each_version_of_a_file_is_retracted_in_full(spool, options):
+    copies = Spool(spool.cluster)
+    for values in ([1, 2], [1, 2, 3], [2, 3, 4]):
+        spool.write_file("a.csv", values)
+        spool.run_ingest()
+        spool.cluster.run_command("ingest", spool.dataset, copies.write_file("old.csv", values), "--retract", *options)
+    spool.cluster.run_command("dataset", "compact", spool.dataset, "--net")
+    assert spool.read_values() == []
+
+
+@pytest.mark.parametrize("stored_versions", [[[1, 2, 3]], [[1, 2], [1, 2, 3]]])
+def test_a_grown_retraction_cancels_each_record_once(spool, stored_versions):
+    for values in stored_versions:
+        spool.write_file("a.csv", values)
+        spool.store_new()
+    spool.write_file("a.csv", [1, 2])
+    spool.run_ingest("--retract")
+    spool.write_file("a.csv", [1, 2, 3])
+    assert "has grown" in spool.get_error("--retract")
+    assert spool.store_new("--retract") == (1, 0)
+
+
 def test_a_file_that_was_retracted_in_parts_needs_a_batch_id(spool):
     spool.write_file("a.csv", [1, 2])
     spool.run_ingest()

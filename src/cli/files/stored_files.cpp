@@ -15,11 +15,15 @@ std::vector<TrackedFile> list_earlier_views(std::span<const TrackedFile> files) 
          std::ranges::to<std::vector>();
 }
 
+bool may_cancel_file(const FileRecords& records) { return records.count > 0 && records.negated_count == records.count; }
+
 void fetch_view_versions(std::span<const TrackedFile> files, RegistryView& registry) {
   std::vector<RegistryKey> keys = {make_text_sizes_key()};
   for (const TrackedFile& file : files) {
     if (file.status) keys.push_back(file.make_path_key());
     if (file.status && file.records.count > 0) keys.push_back(file.make_first_record_key());
+    if (may_cancel_file(file.records))
+      keys.push_back(make_successor_key(file.records.count, file.records.negated_checksum));
   }
   registry.fetch_entries(keys);
   keys.clear();
@@ -78,12 +82,33 @@ bool is_retracted(const FileVersion& version, const RegistryView& registry) {
   return has_live_retraction(make_retraction_key(version.record_count, version.checksum), registry);
 }
 
-bool has_same_records(const TrackedFile& file, const FileVersion& version) {
-  return version.checksum == file.get_records(version.added_column_count).checksum;
-}
-
 bool may_have_live_records(const RegistryMatch* match) {
   return match != nullptr && (!match->is_undone || match->version.value().is_appended);
+}
+
+// Returns the ID of the ingest that cancelled an earlier version of `file`.
+std::optional<std::string> find_predecessor_retraction(const TrackedFile& file, const RegistryView& registry) {
+  for (const auto& [version, is_undone] : list_predecessors(file, registry)) {
+    const RegistryKey key = make_retraction_key(version.value().record_count, version.value().checksum);
+    if (has_live_retraction(key, registry)) return registry.find_entry(key)->version.value().ingest_id;
+  }
+  return std::nullopt;
+}
+
+// Returns whether `file` cancels the next version of a retracted file, and so continues no earlier retraction.
+bool cancels_successor(const TrackedFile& file, const RegistryView& registry) {
+  if (!may_cancel_file(file.records)) return false;
+  const RegistryMatch* successor =
+      registry.find_entry(make_successor_key(file.records.count, file.records.negated_checksum));
+  if (successor == nullptr || successor->is_undone) return false;
+  // A later retraction from this path may have cancelled some records of the successor.
+  const RegistryMatch* previous = registry.find_entry(file.make_path_key());
+  return !may_have_live_records(previous) ||
+         previous->version.value().ingest_id == successor->version.value().ingest_id;
+}
+
+bool has_same_records(const TrackedFile& file, const FileVersion& version) {
+  return version.checksum == file.get_records(version.added_column_count).checksum;
 }
 
 // Requires that none of `files` completes the only row of a stored file, which no record's checksum can show.
@@ -172,6 +197,7 @@ void find_stored_records(std::span<TrackedFile> files, RegistryView& registry, c
   std::vector<const TrackedFile*> new_files;
   // Of two grown copies of one file, the longer continues the shorter.
   for (TrackedFile* file : sort_by_record_count(files)) {
+    if (cancels_successor(*file, registry)) continue;
     std::vector<const TrackedFile*>& shorter_files = unstored_files[file->records.first_checksum];
     check_not_prefixes(shorter_files, *file, options);
     std::optional<RegistryMatch> prefix = find_stored_prefix(*file, list_predecessors(*file, registry), options);
@@ -358,7 +384,7 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
   fetch_retractions(files, registry);
   std::vector<const TrackedFile*> new_files;
   for (const TrackedFile& file : files) {
-    if (!file.status || file.records.count == 0) continue;
+    if (!file.status || file.records.count == 0 || cancels_successor(file, registry)) continue;
     std::vector<RegistryMatch> predecessors = list_predecessors(file, registry);
     for (const auto& [version, is_undone] : predecessors) {
       check_input(!is_overtaken(file, version.value()),
@@ -381,9 +407,10 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
         refuse_longer_file(file, *prefix->version, prefix->version->path);
       throw_error(ErrorCode::kInvalidInput,
                   "{} has grown: its first {} records were stored by {}, so nothing is stored; pass --skip-stored to "
-                  "store only the new records, or if all those batches were undone or retracted, ingest it alone with "
-                  "a new --batch-id",
-                  file.input.path, prefix->version->record_count, describe_ingests(*prefix->version));
+                  "store only the new records, or if {}, ingest it alone with a new --batch-id",
+                  file.input.path, prefix->version->record_count, describe_ingests(*prefix->version),
+                  file.is_retraction() ? "those retractions were undone or their records were stored again"
+                                       : "all those batches were undone or retracted");
     }
     new_files.push_back(&file);
   }
@@ -410,7 +437,7 @@ std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const 
   std::set<uint32_t> text_sizes;
   for (const TrackedFile* file : sort_by_record_count(files)) {
     const FileRecords& records = file->records;
-    if (records.count > 0 && records.negated_count == records.count)
+    if (may_cancel_file(records))
       entries.push_back(
           {make_retraction_key(records.count, records.negated_checksum), FileVersion{.ingest_id = ingest_id}});
     if (const RegistryKey key = make_retraction_key(records.count, records.checksum);
@@ -419,6 +446,10 @@ std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const 
     entries.append_range(file->make_entries(ingest_id));
     if (!file->status || records.count == 0) continue;
     const auto [key, version] = entries.back();
+    if (const auto retraction_id = find_predecessor_retraction(*file, registry);
+        retraction_id && !version.value().is_appended)
+      entries.push_back(
+          {make_successor_key(records.count, records.checksum), FileVersion{.ingest_id = *retraction_id}});
     if (const RegistryMatch* match = registry.find_stored_entry(key))
       latest_versions.try_emplace(key, match->version.value());
     FileVersion replaced = std::exchange(latest_versions[key], version.value());

@@ -102,6 +102,10 @@ RegistryKey make_retraction_key(uint64_t record_count, uint64_t checksum) {
   return hash_key_text(format_text("retraction {} {}", record_count, checksum));
 }
 
+RegistryKey make_successor_key(uint64_t record_count, uint64_t checksum) {
+  return hash_key_text(format_text("successor {} {}", record_count, checksum));
+}
+
 RegistryKey make_device_names_key() { return hash_key_text("device names"); }
 
 TrackedFile::TrackedFile(InputFile file, bool is_retraction)

@@ -44,6 +44,9 @@ RegistryKey make_text_sizes_key();
 RegistryKey make_sample_key(const FileVersion& version);
 // Has a version with the ID of the ingest that cancelled these records, unless they were stored again since.
 RegistryKey make_retraction_key(uint64_t record_count, uint64_t checksum);
+// Exists if these records were stored in full, as the next version of a retracted file. Its version has the ID of that
+// retraction.
+RegistryKey make_successor_key(uint64_t record_count, uint64_t checksum);
 // Each ingest that compares device names with its dataset's writes this key, and has it in its guard.
 RegistryKey make_device_names_key();
 
