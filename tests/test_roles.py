@@ -208,6 +208,24 @@ def test_the_exporters_keep_another_tokens_export(cluster, reader, export_root):
     assert read_manifest(directory)["owner"] == administrator.token_name
 
 
+@pytest.mark.parametrize("is_incremental", [False, True])
+def test_an_administrators_repair_keeps_the_owner_of_an_export(cluster, reader, export_root, is_incremental):
+    job = make_sort_job(partition_by=["start_time/7d"], incremental=is_incremental)
+    directory = Path(tempfile.mkdtemp(dir=export_root)) / job["name"]
+    options = ["--distributed", "--output", directory.parent]
+    command = ["run", cluster.write_json({"jobs": [job]}), *options]
+    batch_id = reader.run_json(*command)["batch_id"]
+    administrator = create_role_client(cluster, "admin")
+    for client in (cluster, administrator, reader):
+        (directory / read_manifest(directory)["parts"][0]["file"]).unlink()
+        client.run_command("batch", "repair", batch_id, *options)
+        manifest = read_manifest(directory)
+        assert manifest.get("owner") == reader.token_name
+        assert all((directory / part["file"]).exists() for part in manifest["parts"])
+    assert {event[0] for event in list_audit_events(cluster, administrator.token_name)} == {"batch.submit"}
+    reader.run_command(*command)
+
+
 def test_the_read_role_merges_an_incremental_export_on_several_machines(cluster, reader, export_root, monkeypatch):
     root = Path(tempfile.mkdtemp(dir=export_root))
     (root / "client").mkdir()

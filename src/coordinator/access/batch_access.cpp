@@ -17,9 +17,11 @@ void check_batch_owner(const HttpRequest& request, const BatchRun& batch) {
                format_text("batch \"{}\" belongs to token \"{}\"", id, get_batch_owner(batch)));
 }
 
-void grant_part_access(const SigningKey& key, const Caller& caller, PartListing& listing) {
+void grant_part_access(const SigningKey& key, const Caller& caller, std::string_view export_owner,
+                       PartListing& listing) {
+  if (listing.provenance.is_object() && export_owner != kClusterTokenName)
+    listing.provenance[kExportOwnerMember] = export_owner;
   if (!caller.has_role_token()) return;
-  if (listing.provenance.is_object()) listing.provenance[kExportOwnerMember] = caller.token_name;
   const int64_t now_unix_ms = get_unix_milliseconds();
   for (ReadyPart& part : listing.parts) {
     part.capability = key.sign_capability(

@@ -8,11 +8,12 @@
 
 namespace tercet {
 
-// Returns the name of the token that submitted `batch`.
+// Returns the name of the token that submitted `batch`, or the batch that it repairs.
 std::string_view get_batch_owner(const BatchRun& batch);
 // Denies `request` unless its caller is an administrator, or submitted `batch`.
 void check_batch_owner(const HttpRequest& request, const BatchRun& batch);
-// For a role token, adds a capability to each part, and names the token as the owner in the export's manifest.
-void grant_part_access(const SigningKey& key, const Caller& caller, PartListing& listing);
+// Names the token `export_owner` in the export's manifest. For a role token, adds a capability to each part.
+void grant_part_access(const SigningKey& key, const Caller& caller, std::string_view export_owner,
+                       PartListing& listing);
 
 }  // namespace tercet

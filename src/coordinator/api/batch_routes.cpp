@@ -81,10 +81,15 @@ std::string wait_and_describe(BatchRun& batch, const HttpRequest& request, bool 
 std::string submit_batch(BatchService& batches, const HttpRequest& request, const Json& body) {
   if (body.contains("manifest") && !batches.has_batch(request.parameters.at("batch_id")))
     check_manifest_memory(body["manifest"]);
-  if (body.contains("repair_of") && body["repair_of"].is_string())
-    check_batch_owner(request, *batches.get_batch(body["repair_of"]));
+  std::optional<std::string> repaired_batch_owner;
+  if (body.contains("repair_of") && body["repair_of"].is_string()) {
+    const auto repaired_batch = batches.get_batch(body["repair_of"]);
+    check_batch_owner(request, *repaired_batch);
+    repaired_batch_owner = get_batch_owner(*repaired_batch);
+  }
   BatchRequest batch_request = parse_batch_request(batches, request.parameters.at("batch_id"), body);
   batch_request.owner = request.caller.token_name;
+  batch_request.repaired_batch_owner = std::move(repaired_batch_owner);
   check_input(!batch_request.id.starts_with(kQueryBatchPrefix) || batch_request.id != batch_request.request_id,
               "a batch ID that starts with \"{}\" must differ from request_id", kQueryBatchPrefix);
   const auto [batch, is_replayed] = batches.submit_batch(std::move(batch_request));
@@ -250,7 +255,8 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
     const LongPoll long_poll(http_request);
     request.wait_ms = long_poll.limit_wait(request.wait_ms).count();
     PartExchangeResponse response = batch.get_export_session().exchange_parts(request);
-    for (PartListing& listing : response.jobs) grant_part_access(key, http_request.caller, listing);
+    for (PartListing& listing : response.jobs)
+      grant_part_access(key, http_request.caller, get_batch_owner(batch), listing);
     return format_json(format_export_message(response));
   });
   add_batch_route("GET", "/results", [services](BatchRun& batch, Request request, const Json&) {
@@ -265,7 +271,7 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
   });
   add_job_route("GET", "/parts", [&key](BatchRun& batch, JobIndex index, Request request) {
     PartListing listing = batch.get_export_session().list_stored_parts(index);
-    grant_part_access(key, request.caller, listing);
+    grant_part_access(key, request.caller, request.caller.token_name, listing);
     return format_json(format_export_message(listing));
   });
   add_job_route("GET", "/rows", [services](BatchRun& batch, JobIndex index, Request) {

@@ -315,7 +315,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
                              .default_seed = request.default_seed ? *request.default_seed : storage.get_cluster_seed(),
                              .repaired_submit_unix_ms = request.repaired_submit_unix_ms,
                              .original_now_unix_ms = request.now_unix_ms,
-                             .owner = request.owner};
+                             .owner = request.repaired_batch_owner.value_or(request.owner)};
   Reservation memory = reserve_batch_memory(
       estimate_manifest_memory(manifest, submission.manifest_text.size(), services_.membership.list_workers().size()));
   const DatasetSnapshots snapshots = pin_manifest_snapshots(storage, manifest, submission.sequence);
@@ -368,9 +368,9 @@ BatchService::SubmitResult BatchService::submit_batch(BatchRequest request) {
   delete_outdated_batches();
   const KeyedMutex::Lock batch_lock(batch_mutexes_, request.id);
   if (!has_batch(request.id)) {
+    const std::string token_name = request.owner;
     auto batch = create_batch(std::move(request));
-    const BatchSubmission& created = batch->get_table().get_submission();
-    if (!created.owner.empty()) log_audit_event(created.owner, "batch.submit", created.id);
+    if (!token_name.empty()) log_audit_event(token_name, "batch.submit", batch->get_table().get_submission().id);
     return {.batch = std::move(batch)};
   }
   auto run = get_batch(request.id);

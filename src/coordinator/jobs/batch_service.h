@@ -17,7 +17,8 @@ namespace tercet {
 struct BatchRequest {
   std::string id;
   std::string request_id;
-  std::string owner;  // See BatchSubmission.
+  std::string owner;                                // See BatchSubmission.
+  std::optional<std::string> repaired_batch_owner;  // Owns a repair, which `owner` only submits.
   Json manifest;
   bool is_streaming = false;
   // A rerun or a repair takes these from the original batch.
