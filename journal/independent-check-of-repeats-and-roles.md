@@ -10,7 +10,7 @@ The scripts were temporary; each fixed find has a test.
 | An incremental sort has the rows of a full sort, in order, whatever files its previous export lacks. | 170 nights of 7 sorts in 13 histories, exported by the client, to shared and local directories, and to MinIO. Copies of one record were a fifth of a day, with hot keys, `net` and unmatched retractions. Between nights: late rows, retractions, undo, `--replace`, deletion, expiry, `add-column`, compaction, and deleted, overwritten or touched files. During nights: a second loss, a killed client, worker, leader or exporter, a pause, and `batch repair`. | No wrong row, count or order, and no failed batch. See find 6. |
 | Losing summaries costs a grouped job only time. | 187 nights of 5 jobs, with up to all summary files damaged before and during the batch, kills, pauses, and the same changes except expiry. | No wrong row and no failed batch. |
 | `--skip-stored` and `--follow` store each row once, also in a cluster stored by 0.3.1. | 3 histories of 30 steps: appending, rotation by rename, gzip and copy with truncation, `add-column`, two followers, and kills. | Both histories with `--follow` were exact. The one with `--skip-stored` ended at its first step with find 4. |
-| A retracted file's next version is stored in full. | 50 sequences of ingests, retractions and undos at one path, 13 of them across an upgrade from 0.3.1. | Finds 1, 3 and 5. |
+| A retracted file's next version is stored in full. | 50 sequences of ingests, retractions and undos at one path, 14 of them across an upgrade from 0.3.1. | Finds 1, 3 and 5. |
 | Concurrent LLDP ingests never store two spellings of a device. | 4 times 24 clients, twice with a killed leader. | Exactly the acknowledged links, in one spelling. |
 | Each role can do its work and nothing else, also after `cluster recover`. | 101 commands, with and without TLS, on two disks per worker: gensort and raw input, MinIO, incremental exports, a lost disk, two recoveries, and a revocation under `--follow`. The sorts above ran as `read` and `ingest` tokens too. | Find 2. |
 
