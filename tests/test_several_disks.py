@@ -245,10 +245,12 @@ def test_a_disk_fault_during_ingest_and_the_nightly_aborts_nothing(start_cluster
     cluster.ingest_table("flows", generate_flows(200_000), FLOW_SCHEMA)
     cluster.ingest_table("links", generate_links(), EDGE_SCHEMA)
     cluster.wait_until_healthy()
+    rebalancing_path = cluster.set_failpoint("scan.skip_rebalancing", "enable")  # worker-0 must keep a unit.
     failpoint = cluster.set_failpoint(failpoint_name, "once sleep 500", "worker-0")
     with concurrent.futures.ThreadPoolExecutor() as executor:
         batch = executor.submit(cluster.run_checked_batch, load_nightly_jobs()[::9])
         cluster.wait_for_failpoint(failpoint)
+        rebalancing_path.unlink()
         with inject_disk_fault(cluster, fault, "disk-0"):
             tables = ingest_tables(cluster, 4)
             assert {job["state"] for job in batch.result()["jobs"]} == {"succeeded"}
@@ -259,6 +261,7 @@ def test_a_disk_fault_during_ingest_and_the_nightly_aborts_nothing(start_cluster
 def test_the_shuffle_output_of_a_failed_disk_is_recomputed(start_cluster):
     cluster = start_cluster(2, "32MiB", options=FOUR_DISKS)
     cluster.ingest_table("flows", generate_flows(1_000_000), FLOW_SCHEMA)
+    cluster.set_failpoint("scan.skip_rebalancing", "enable")  # worker-0 must keep its units, and so write a file.
     process, round_gate = run_until_round(cluster, SORT, 1)
     gate = FailpointGate(cluster, "task.round.before_start")
     round_gate.release_thread()
