@@ -51,7 +51,7 @@ bytes. It now counts values with one run.
 
 ## Result
 
-Both builds ran at the same time on the loaded host, with 4 workers of 110 MiB. Their results and sort checksums were equal.
+These runs had dictionaries in every sort. Both builds ran at the same time on the loaded host, with 4 workers of 110 MiB. Their results and sort checksums were equal.
 
 | Manifest | Exported MB | 0.3.1 | CPU s | 0.3.1 |
 | --- | --- | --- | --- | --- |
@@ -60,7 +60,20 @@ Both builds ran at the same time on the loaded host, with 4 workers of 110 MiB. 
 
 Before these changes, the nightly batch took 6-9% more CPU time than 0.3.1, mostly in etcd and the leader. It now takes 12-22% more.
 **So a batch that is limited by its CPUs is slower, and the target of 1.4 times is missed.** A saved byte costs 3-6 ns, which pays where
-the disk writes less than about 170-330 MB/s per core. The disks measured so far wrote 25-145 MB/s per core, so dictionaries are always on.
+the disk writes less than about 170-330 MB/s per core.
+
+An idle machine confirmed that on 100M flows. This time its disk kept writing 1.1-2.3 GB/s.
+
+| Manifest | Wall s | 0.3.1 | CPU s | 0.3.1 | Exported GB | 0.3.1 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Nightly | 15.9, 14.2, 14.7, 13.8 | 18.0, 11.9, 13.4, 12.2 | 205-235 | 177-218 | 8.81 | 10.89 |
+| Holdout | 14.4, 13.8 | 13.3, 12.4 | 211-214 | 186-202 | 9.33 | 11.28 |
+
+The lookups and the Huffman code took 16 of 205 CPU s. So a streamed sort now uses dictionaries only if its output per machine exceeds
+1/16 of a machine's memory. That rule was not timed, and neither was the cold benchmark.
+
+With dictionaries, `bench.disk` on 24M flows and workers of 96 MiB, which used no key windows, counted 434 bytes per flow, of which
+89 were exported. Its answers matched the oracle. With windows the total would be about 300 by subtraction, and 320 without dictionaries.
 
 Arrow 25, Polars 1.44, DuckDB 1.1.3, fastparquet 2025.12 and both readers of Spark 4.1.2 returned the same values.
 

@@ -39,6 +39,9 @@ constexpr size_t kMinPartShareBytes = 16 * kMiB;
 constexpr double kMaxSorterShare = 0.33;
 // A part's dictionaries take at most this fraction of a thread's task memory.
 constexpr size_t kDictionaryMemoryDivisor = 14;
+// Dictionaries save a fifth of the exported bytes for 7% of a batch's CPU time. They are off unless a sort's output per
+// machine exceeds this fraction of its memory, since the CPUs limit a smaller one. See journal/parquet-dictionaries.md.
+constexpr size_t kDictionaryOutputDivisor = 16;
 // Without a position, a record with just under two ranges' worth of copies still goes to one range.
 constexpr uint32_t kMinNetRangesPerWorker = 8;
 // A request with a TLS handshake takes as much CPU as sorting and exporting about 5,000 rows.
@@ -281,7 +284,8 @@ bool SortSizing::can_use_ordered_windows(const SortShape& shape) const {
   if (!has_storage_order_ || has_deferred_export()) return false;
   // A window has too few parts of several threads to overlap their fetching, sorting and export.
   const StageSpec stage = plan_part_stage({}, shape);
-  return ((stage.thread_count == 1 || has_large_windows_) && stage.memory_bytes <= windows_.get_part_memory_bytes()) ||
+  const size_t task_bytes = stage.memory_bytes - decode_message<PartParameters>(stage.parameters).dictionary_bytes;
+  return ((stage.thread_count == 1 || has_large_windows_) && task_bytes <= windows_.get_part_memory_bytes()) ||
          evaluate_failpoint("sort.force_windows");
 }
 
@@ -403,7 +407,8 @@ StageSpec SortSizing::plan_part_stage(PartParameters parameters, const SortShape
     parameters.store_bytes -= static_cast<uint64_t>(excess_bytes);
   const bool is_far_too_large = is_part_large(shape) && get_task_bytes() > cluster_.task_memory_bytes;
   while (thread_count > 1 && get_task_bytes() > cluster_.task_memory_bytes) --thread_count;
-  if (is_far_too_large || get_task_bytes() > cluster_.task_memory_bytes) {
+  const bool must_spill = is_far_too_large || get_task_bytes() > cluster_.task_memory_bytes;
+  if (must_spill) {
     // The part spills whatever it gets. A single range is then merged, since storing it first would only add a pass.
     parameters.refined_range_count = 0;
     thread_count = 1;
@@ -414,11 +419,14 @@ StageSpec SortSizing::plan_part_stage(PartParameters parameters, const SortShape
                                   : std::min(parameters.sorter_bytes, buffer_bytes - SliceStore::kMinMemoryBytes);
     parameters.store_bytes = buffer_bytes - parameters.sorter_bytes;
   }
-  const size_t spare_bytes = cluster_.task_memory_bytes - std::min(cluster_.task_memory_bytes, get_task_bytes());
+  const size_t spare_bytes = must_spill ? 0 : cluster_.task_memory_bytes - get_task_bytes();
   const size_t share_bytes = cluster_.task_memory_bytes / cluster_.thread_count / kDictionaryMemoryDivisor;
   parameters.dictionary_bytes =
       std::min({spec_.outputs.size() * kMaxDictionaryBytes, spare_bytes, share_bytes}) / kMiB * kMiB;
-  if (parameters.dictionary_bytes < kMinDictionaryBytes) parameters.dictionary_bytes = 0;
+  const bool is_output_large = shape.estimate_part_bytes() * shape.counts.part_count >
+                                   cluster_.machine_count * cluster_.machine_memory_bytes / kDictionaryOutputDivisor ||
+                               evaluate_failpoint("sort.force_threads");
+  if (!is_output_large || parameters.dictionary_bytes < kMinDictionaryBytes) parameters.dictionary_bytes = 0;
   return {.function = "sort.part",
           .parameters = encode_message(parameters),
           .memory_bytes = get_task_bytes() + parameters.dictionary_bytes,
