@@ -19,7 +19,7 @@ from support.disks import (
     mount_small_disks,
     run_in_mount_namespace,
 )
-from support.failpoint_gate import FailpointGate
+from support.failpoint_gate import FailpointBarrier
 from support.http_api import send_request
 from support.storage import (
     assert_dataset_equals,
@@ -263,7 +263,7 @@ def test_the_shuffle_output_of_a_failed_disk_is_recomputed(start_cluster):
     cluster.ingest_table("flows", generate_flows(1_000_000), FLOW_SCHEMA)
     cluster.set_failpoint("scan.skip_rebalancing", "enable")  # worker-0 must keep its units, and so write a file.
     process, round_gate = run_until_round(cluster, SORT, 1)
-    gate = FailpointGate(cluster, "task.round.before_start")
+    gate = FailpointBarrier(cluster, "task.round.before_start")  # No reader may notice the fault before the worker.
     round_gate.release_thread()
     gate.wait_for_thread()
     directory = cluster.get_data_directory("worker-0")

@@ -24,3 +24,14 @@ class FailpointGate:
 
     def release_thread(self):
         os.close(self.descriptor)
+
+
+class FailpointBarrier(FailpointGate):
+    """Blocks every thread that reaches a failpoint before the release."""
+
+    def wait_for_thread(self):
+        self.descriptor = wait_until(self.try_open_writer, f"a thread reaches failpoint {self.path.name}")
+
+    def release_thread(self):
+        self.path.unlink()
+        super().release_thread()
