@@ -270,6 +270,8 @@ def test_the_shuffle_output_of_a_failed_disk_is_recomputed(start_cluster):
     path = max(directory.glob("disk-*/scratch/*.chunks"), key=lambda path: len(read_if_present(path) or b""))
     with hide_data_directory(cluster, "worker-0", path.parent.parent.name):
         wait_for_disk(cluster, path.parent.parent.name, state="failed")
+        for _ in range(2):  # The next poll that starts reports the lost outputs.
+            cluster.wait_for_failpoint(cluster.set_failpoint("worker.after_poll", "once sleep 0", "worker-0"))
         gate.release_thread()
         report = cluster.finish_batch(process)
         output_directory = cluster.create_path()
