@@ -64,7 +64,7 @@ def write_expected(options: argparse.Namespace, hosts: HostGroup, jobs: list[Doc
 
 
 def load_clusters(options: argparse.Namespace, hosts: HostGroup, clusters: dict[int, LocalCluster]) -> None:
-    shard_directory = options.directory / "shard"
+    shard_directory = options.directory / f"shard-{hosts.index}"
     deployment.generate_shard(options.tercet[0], shard_directory, options.records, options.seed + hosts.index)
     for index, cluster in clusters.items():
         settings: list[object] = ["--memory", options.worker_memory, "--export-root", options.directory / "exports"]
