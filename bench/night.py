@@ -25,7 +25,7 @@ HOUR_SECONDS = 3600
 MEAN_SECONDS_BETWEEN_MACHINE_FAULTS = 2.46 * HOUR_SECONDS * 1000 / 40
 FAULT_SECONDS = 300
 FAILOVER_SECONDS = 5
-RECORDED_COLD_SECONDS = [89.7, 92.2, 92.0]  # Of release 0.2.0; see docs/performance.md.
+RECORDED_COLD_SECONDS = [80.8, 75.5, 80.0]  # Of release 0.4.0; see docs/performance.md.
 
 
 @dataclass(frozen=True)
@@ -120,7 +120,7 @@ def describe_cold(run: Document, report_path: Path | None) -> str:
         measured_seconds = [measured["seconds"] for measured in runs if measured["build"] == "build-0"]
     median_seconds = statistics.median(measured_seconds)
     return (
-        f"estimated {run['seconds']:.1f} s; measured {median_seconds:.1f} s ({report_path or 'release 0.2.0'}); "
+        f"estimated {run['seconds']:.1f} s; measured {median_seconds:.1f} s ({report_path or 'release 0.4.0'}); "
         f"error {run['seconds'] / median_seconds - 1:+.0%} {run['failure']}"
     )
 
