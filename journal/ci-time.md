@@ -49,3 +49,8 @@ The margin is small, and the packages were cached. The sanitizer builds are the 
 
 Tests that share a cluster now run in fixed groups, and get a new cluster after an injected fault. So no test meets the
 aftermath of another's fault any more, which also removes that accidental coverage.
+
+## The suite before the sanitizers
+
+With [that order](races-under-load.md) and a mostly warm compiler cache, the set-up and builds took 53 s and `make test` 539 s. Then ThreadSanitizer took 525 s,
+AddressSanitizer 612 s and clang-tidy 822 s, side by side. The total of 23.6 minutes misses the goal of 20, in exchange for less load on the cluster tests.
