@@ -18,3 +18,5 @@ With a warm compiler cache, `.ci/run` started the suite and both sanitizers' tes
 
 To find more of these without more CPU time, three runs of the suite had a preloaded library that delayed thread starts, sends and fsyncs by up to 250 ms.
 I expected dozens of failures. They had two, which are in the table.
+
+`RpcTest` restarted its server on an ephemeral port, which another process once took in between. The fixture now keeps the port bound.

@@ -4,6 +4,9 @@
 #include <random>
 #include <ranges>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
 #include "base/parallel.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
@@ -46,7 +49,13 @@ Bytes read_whole_payload(PendingCall& call) {
 
 class RpcTest : public TransportTest {
  protected:
-  RpcTest() { start_server({}); }
+  RpcTest() {
+    using boost::asio::ip::tcp;
+    port_reservation_.set_option(tcp::acceptor::reuse_address(true));
+    port_reservation_.bind(tcp::endpoint(boost::asio::ip::address_v4::loopback(), 0));
+    address_ = format_text("127.0.0.1:{}", port_reservation_.local_endpoint().port());
+    start_server({});
+  }
 
   void start_server(const RpcServerOptions& options) {
     server_.reset();
@@ -96,7 +105,10 @@ class RpcTest : public TransportTest {
   std::atomic<size_t> waiting_count_ = 0;
   std::atomic<size_t> disconnect_count_ = 0;
   std::atomic<size_t> read_count_ = 0;
-  std::string address_ = "127.0.0.1:0";
+  boost::asio::io_context io_context_;
+  // Bound without listening, so that no other process gets the port while the server restarts.
+  boost::asio::ip::tcp::acceptor port_reservation_{io_context_, boost::asio::ip::tcp::v4()};
+  std::string address_;
   std::optional<RpcServer> server_;
   RpcClient client_{credentials_, kMiB};
 };
