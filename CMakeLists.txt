@@ -9,7 +9,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 set(CMAKE_BUILD_RPATH ${CMAKE_PREFIX_PATH}/lib)
 set(CMAKE_CXX_COMPILER_LAUNCHER ccache base_dir=${CMAKE_SOURCE_DIR} hash_dir=false)
 set(TERCET_SANITIZER "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
-# Off by default, because some failpoints plant wrong results for the tests to detect (journal/fault-harness.md).
+# Off by default, because some failpoints plant wrong results for the tests to detect (journal/design/fault-harness.md).
 option(TERCET_FAILPOINTS "Compile the fault injection of base/failpoint.h, which the tests need" OFF)
 
 # Results must not depend on the CPU, so floating-point contraction is off.

@@ -67,7 +67,7 @@ demo: build
 package: build
 	deploy/package.sh $(BUILD_DIRECTORY) $(ENV_DIRECTORY) dist
 
-# The directories of src/, in the order of docs/architecture.md. None includes a header of a later one.
+# The directories of src/, in the order of docs/internals/architecture.md. None includes a header of a later one.
 LAYERS := base record sketch sort graph storage pages rpc task protocol exchange planning jobs metadata catalog \
   migrations worker coordinator server simulation formats client deployment cli
 lint-layers:

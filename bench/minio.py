@@ -5,9 +5,11 @@ import http.client
 import os
 import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 
+import duckdb
 import pyarrow.fs
 
 BUCKET = "lake"
@@ -74,3 +76,19 @@ class MinioServer:
     def kill_server(self) -> None:
         self.process.kill()
         self.process.wait()
+
+    def connect_duckdb(self) -> duckdb.DuckDBPyConnection:
+        connection = duckdb.connect(
+            config={
+                "autoinstall_known_extensions": False,
+                "allow_unsigned_extensions": True,
+                "threads": self.thread_count,
+            }
+        )
+        (path,) = Path(sys.prefix).glob(f"duckdb/extensions/v{duckdb.__version__}/*/httpfs.duckdb_extension")
+        connection.load_extension(str(path))
+        connection.execute(
+            f"create secret (type s3, key_id '{ACCESS_KEY}', secret '{SECRET_KEY}', endpoint '{self.address}', "
+            "url_style 'path', use_ssl false)"
+        )
+        return connection

@@ -21,8 +21,10 @@ from bench.cluster import LocalCluster
 from bench.generate import generate_missing_data
 from bench.minio import BUCKET, MinioServer, make_aws_environment
 from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA, Oracle
+from bench.oracle.sorted_output import build_output_query, check_fingerprint
 from bench.processes import AVAILABLE_CORES, read_cpu_seconds, use_cores
 from bench.runners import read_child_cpu_seconds
+from bench.values import Document
 
 MANIFEST_PATH = Path(__file__).with_name("manifests") / "nightly.json"
 Result = TypeVar("Result")
@@ -55,8 +57,16 @@ class ExportBenchmark:
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(upload_file, filter(Path.is_file, directory.rglob("*"))))
 
+    def check_bucket_with_duckdb(self, jobs: list[Document]) -> None:
+        with self.server.connect_duckdb() as connection:
+            for job in (job for job in jobs if job["kind"] == "sort"):
+                scan = f"read_parquet('s3://{BUCKET}/night/{job['name']}/*.parquet')"
+                query = build_output_query(self.oracle.datasets[job["dataset"]], job, scan)
+                record_count, fingerprint, _ = connection.execute(query).fetchall()[0]
+                check_fingerprint(record_count, fingerprint, self.oracle.compute_expected(job))
+
     def run_round(self) -> None:
-        """Each export is checked against the oracle, those to the bucket after pyarrow has read them back."""
+        """The oracle checks each export, those to the bucket as DuckDB and as pyarrow read them back."""
         jobs, directory = json.loads(MANIFEST_PATH.read_text())["jobs"], self.cluster.create_path()
         file_system = self.server.file_system
 
@@ -65,6 +75,7 @@ class ExportBenchmark:
             if directory.exists():
                 self.time_call("upload", lambda: self.upload_files(directory))
             else:
+                self.check_bucket_with_duckdb(jobs)
                 directory.mkdir()
                 pyarrow.fs.copy_files(f"{BUCKET}/night", str(directory), source_filesystem=file_system)
             self.oracle.check_batch(jobs, report, directory)

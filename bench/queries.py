@@ -1,7 +1,11 @@
-"""Time an incident's queries over open connections against DuckDB, and check that both give the same rows."""
+"""Time an incident's queries over open connections against DuckDB, and check that both give the same rows.
+
+Then count the bytes of cold lookups, and run the nightly after many queries with a routing table.
+"""
 
 import argparse
 import importlib
+import json
 import random
 import statistics
 import tempfile
@@ -16,17 +20,24 @@ from typing import Any
 import duckdb
 
 from bench.cluster import LocalCluster
-from bench.oracle.mismatch import check_condition
+from bench.cold.resources import evict_file
+from bench.disk import read_io_counters
+from bench.oracle.mismatch import check_condition, check_equal
 from bench.processes import AVAILABLE_CORES, use_cores
 from bench.values import Document
+from bench.workload.flows import DAY_MS, DAY_START_MS
 
-DAY_MS = 86_400_000
+MANIFEST_PATH = Path(__file__).with_name("manifests") / "nightly.json"
+TABLE_QUERY_NAME = "the same by routing table"
 FIRST_MS = 20_454 * DAY_MS
 DAY_COUNT = 30
+BIN_MS = 300_000
 FIRST_ADDRESS = 0x0A000000
 ADDRESS_COUNT = 4_000_000
 PREFIX_COUNT = 1_200_000
 WORKER_COUNT = 4
+TOP_GROUP_COUNT = 20
+TOP_FLOW_COUNT = 100
 
 
 def format_address(column: str) -> str:
@@ -69,8 +80,9 @@ def list_queries(seed: int) -> dict[str, tuple[Document, str, str]]:
     start = FIRST_MS + seed % DAY_COUNT * DAY_MS
     day, minutes = (f"start_time >= {start} and start_time < {start + length}" for length in (DAY_MS, 900_000))
     totals = {"kind": "totals", "sum": ["bytes"]}
-    top = totals | {"where": minutes, "order_by": "sum_bytes", "limit": 20}
-    top_sql = f"sum(bytes) FROM flows WHERE {minutes} GROUP BY 1 ORDER BY 2 DESC LIMIT 20"
+    top = totals | {"where": minutes, "order_by": "sum_bytes", "limit": TOP_GROUP_COUNT}
+    top_flows = {"kind": "sort", "descending": True, "limit": TOP_FLOW_COUNT}
+    top_sql = f"sum(bytes) FROM flows WHERE {minutes} GROUP BY 1 ORDER BY 2 DESC LIMIT {TOP_GROUP_COUNT}"
     offset = f"(src_addr::BIGINT - {FIRST_ADDRESS})"
     queries: dict[str, tuple[Document, str, str]] = {
         f"flows of a {frequency} {column}": (
@@ -83,7 +95,7 @@ def list_queries(seed: int) -> dict[str, tuple[Document, str, str]]:
     }
     return queries | {
         "top talkers of 15 minutes": (top | {"group_by": ["src_addr"]}, "sum_bytes", f"SELECT src_addr, {top_sql}"),
-        "the same by routing table": (
+        TABLE_QUERY_NAME: (
             top | {"group_by": ["origin(src_addr)"]},
             "sum_bytes",
             f"SELECT if({offset} % 8 < 4, {offset} // 8 % 75000, -1), {top_sql}",
@@ -91,7 +103,7 @@ def list_queries(seed: int) -> dict[str, tuple[Document, str, str]]:
         "bytes per 5 minutes of a day": (
             totals | {"where": day, "group_by": ["start_time/5m"]},
             "sum_bytes",
-            f"SELECT start_time // 300000, sum(bytes) FROM flows WHERE {day} GROUP BY 1 ORDER BY 1",
+            f"SELECT start_time // {BIN_MS}, sum(bytes) FROM flows WHERE {day} GROUP BY 1 ORDER BY 1",
         ),
         "an empty time range": (
             totals | {"where": "start_time < 0"},
@@ -109,15 +121,15 @@ def list_queries(seed: int) -> dict[str, tuple[Document, str, str]]:
             "SELECT exporter_id, sum(bytes) FROM flows GROUP BY 1 ORDER BY 1",
         ),
         "100 largest flows of a port": (
-            {"kind": "sort", "key": ["bytes"], "descending": True, "limit": 100, "where": "dst_port = 443"},
+            top_flows | {"key": ["bytes"], "where": "dst_port = 443"},
             "bytes",
-            "SELECT *, bytes FROM flows WHERE dst_port = 443 ORDER BY 12 DESC LIMIT 100",
+            f"SELECT *, bytes FROM flows WHERE dst_port = 443 ORDER BY 12 DESC LIMIT {TOP_FLOW_COUNT}",
         ),
         **{
             f"100 flows with the greatest {column}": (
-                {"kind": "sort", "key": [column], "descending": True, "limit": 100},
+                top_flows | {"key": [column]},
                 column,
-                f"SELECT *, {column} FROM flows ORDER BY 12 DESC LIMIT 100",
+                f"SELECT *, {column} FROM flows ORDER BY 12 DESC LIMIT {TOP_FLOW_COUNT}",
             )
             for column in ("bytes", "start_time")
         },
@@ -141,12 +153,85 @@ def time_call(function: Callable[[], Any], times_ms: list[float]) -> Any:
     return result
 
 
-def parse_time(text: str) -> int:
-    return round(datetime.fromisoformat(text).timestamp() * 1000)
+def convert_value(value: int | str) -> int:
+    """Return the integer that DuckDB has for a number, time, address or label of a result."""
+    if isinstance(value, int) or value.isdigit():
+        return int(value)
+    if value.endswith("Z"):
+        return round(datetime.fromisoformat(value).timestamp() * 1000)
+    return int(IPv4Address(value)) if "." in value else int(value.removeprefix("AS") or -1)
+
+
+def check_rows(name: str, report: Document, field: str, expected_rows: list[tuple[int, ...]]) -> None:
+    """Rows with an equal `field` may have any order, and at a limit either system may omit any of them."""
+    actual_rows = []
+    for row in report["result"]["rows"]:
+        if "start_time" in row and "count" in row:  # DuckDB has the index of a time bin.
+            row["start_time"] = convert_value(row["start_time"]) // BIN_MS
+        values = [value for column, value in row.items() if column not in ("count", "sum_bytes", "sign")]
+        actual_rows.append(tuple(map(convert_value, [*values, row[field]])))
+
+    def normalize_rows(rows: list[tuple[int, ...]]) -> object:
+        is_limited = len(rows) in (TOP_GROUP_COUNT, TOP_FLOW_COUNT)
+        return [row[-1] for row in rows], sorted(row for row in rows if not is_limited or row[-1] != rows[-1][-1])
+
+    check_condition(bool(expected_rows), f"'{name}' selects no rows")
+    check_equal(f"the rows of '{name}'", normalize_rows(actual_rows), normalize_rows(expected_rows))
 
 
 def format_times(times_ms: list[float]) -> str:
     return f"{statistics.median(times_ms):.1f} ms ({min(times_ms):.1f}-{max(times_ms):.1f})"
+
+
+class QueryBenchmark:
+    def __init__(self, database: duckdb.DuckDBPyConnection, cluster: LocalCluster, seed: int) -> None:
+        self.database, self.cluster, self.queries = database, cluster, list_queries(seed)
+        self.client = importlib.import_module("tercet").Client(cluster.cluster_directory)
+
+    def run_sql(self, sql: str) -> list[Any]:
+        return self.database.execute(sql).fetchall()
+
+    def run_query(self, job: Document) -> Any:
+        return self.client.run_query(job | {"dataset": "flows"})
+
+    def compare_times(self, repeat_count: int) -> None:
+        for name, (job, field, sql) in self.queries.items():
+            tercet_ms: list[float] = []
+            duckdb_ms: list[float] = []
+            command_ms: list[float] = []
+            for _ in range(repeat_count):
+                report = time_call(partial(self.run_query, job), tercet_ms)
+                check_rows(name, report, field, time_call(partial(self.run_sql, sql), duckdb_ms))
+                time_call(partial(self.cluster.run_command, *list_arguments(job)), command_ms)
+            print(
+                f"{name}: Tercet {format_times(tercet_ms)}, DuckDB {format_times(duckdb_ms)}, "
+                f"command {format_times(command_ms)}"
+            )
+
+    def measure_cold_lookups(self) -> None:
+        stored_bytes = self.cluster.run_json("dataset", "describe", "flows")["size_bytes"]
+        pids = [worker["pid"] for worker in self.cluster.list_processes("worker")]
+        for name in ("flows of a rare src_addr", "flows of a rare dst_addr"):
+            job, field, sql = self.queries[name]
+            for path in self.cluster.cluster_directory.rglob("*.segment"):
+                evict_file(path)
+            start_bytes = read_io_counters(pids)["read_bytes"]
+            check_rows(name, self.run_query(job), field, self.run_sql(sql))
+            size = read_io_counters(pids)["read_bytes"] - start_bytes
+            print(f"{name}, cold: {size / 1e6:.1f} MB from the device, {size / stored_bytes:.2%} of one replica")
+
+    def run_nightly_after_queries(self, query_count: int) -> None:
+        """Fails unless every job of the nightly succeeds. It selects one day, which keeps its exports small."""
+        job, field, sql = self.queries[TABLE_QUERY_NAME]
+        expected_rows = self.run_sql(sql)
+        times_ms: list[float] = []
+        for _ in range(query_count):
+            check_rows(TABLE_QUERY_NAME, time_call(partial(self.run_query, job), times_ms), field, expected_rows)
+        jobs = [job for job in json.loads(MANIFEST_PATH.read_text())["jobs"] if job["dataset"] == "flows"]
+        manifest = {"where": f"start_time >= {DAY_START_MS} and start_time < {DAY_START_MS + DAY_MS}", "jobs": jobs}
+        options = ["--run-id", "nightly", "--output", self.cluster.create_path()]
+        self.cluster.run_command("run", self.cluster.write_json(manifest), *options)
+        print(f"{query_count} queries by routing table: {format_times(times_ms)}; then {len(jobs)} jobs succeeded")
 
 
 def main() -> None:
@@ -155,34 +240,19 @@ def main() -> None:
     parser.add_argument("--records", type=int, default=100_000_000)
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--repeats", type=int, default=15)
+    parser.add_argument("--table-queries", type=int, default=10_000, help="that precede the nightly")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, use_cores(sorted(AVAILABLE_CORES)[: arguments.cores]):
         database = duckdb.connect(Path(directory, "flows.duckdb"), config={"threads": arguments.cores})
         cluster = LocalCluster(arguments.program, Path(directory))
-
-        def run_sql(sql: str) -> list[Any]:
-            return database.execute(sql).fetchall()
-
         try:
             cluster.start_cluster(WORKER_COUNT, "1GiB", max(arguments.cores // WORKER_COUNT, 1))
             load_flows(database, cluster, arguments.records, arguments.seed)
-            client = importlib.import_module("tercet").Client(cluster.cluster_directory)
-            for name, (job, field, sql) in list_queries(arguments.seed).items():
-                tercet_ms: list[float] = []
-                duckdb_ms: list[float] = []
-                command_ms: list[float] = []
-                for _ in range(arguments.repeats):
-                    report = time_call(partial(client.run_query, job | {"dataset": "flows"}), tercet_ms)
-                    values = [row[field] for row in report["result"]["rows"]]
-                    actual = [parse_time(value) if field == "start_time" else int(value) for value in values]
-                    expected = [row[-1] for row in time_call(partial(run_sql, sql), duckdb_ms)]
-                    check_condition(actual == expected != [], f"the rows of '{name}' differ")
-                    time_call(partial(cluster.run_command, *list_arguments(job)), command_ms)
-                print(
-                    f"{name}: Tercet {format_times(tercet_ms)}, DuckDB {format_times(duckdb_ms)}, "
-                    f"command {format_times(command_ms)}"
-                )
+            benchmark = QueryBenchmark(database, cluster, arguments.seed)
+            benchmark.compare_times(arguments.repeats)
+            benchmark.measure_cold_lookups()
+            benchmark.run_nightly_after_queries(arguments.table_queries)
         finally:
             cluster.stop_cluster()
 

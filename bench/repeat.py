@@ -171,17 +171,22 @@ def main() -> None:
     parser.add_argument("--stretch-filters", action="store_true", help="spread the time filters over all 30 days")
     parser.add_argument("--check-last", action="store_true", help="run the oracle only for the last night")
     options = parse_options(parser, records=150_000_000, worker_memory_mib=512)
-    kinds = ["first", *["clean"] * options.repeat, *["corrected"] * options.repeat]
+    later_kinds = ["clean"] * options.repeat + ["corrected"] * options.repeat
+    nights = [(WINDOW_DAY_COUNT - 1, "first")] * options.repeat + list(enumerate(later_kinds, WINDOW_DAY_COUNT))
     runs: dict[str, list[Document]] = {}
     with contextlib.ExitStack() as stack:
         directory = open_work_directory(options, stack)
         options.data = options.data or directory / "data"
         days = generate_days(options, range(WINDOW_DAY_COUNT + options.repeat, WINDOW_DAY_COUNT + 2 * options.repeat))
         runners = start_clusters(options, directory, stack)
-        for last_day, kind in enumerate(kinds, WINDOW_DAY_COUNT - 1):
+        for last_day, kind in nights:
             jobs = build_jobs(runners[0].workload.jobs, last_day, kind == "corrected", options.stretch_filters)
-            for runner in runners:
-                advance_window(runner, days, last_day)
+            if kind == "first" and runs:
+                runners[0].cluster.run_command("summary", "clear")
+                shutil.rmtree(runners[0].cluster.directory / "incremental", ignore_errors=True)
+            else:
+                for runner in runners:
+                    advance_window(runner, days, last_day)
             is_checked = not options.no_check and (not options.check_last or last_day == days.correction_days[-1])
             oracle = create_window_oracle(runners[0], days, last_day, jobs) if is_checked else None
             full_nights = {f"{kind} full-{index + 1}": runner for index, runner in enumerate(runners)}

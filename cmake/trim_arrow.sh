@@ -1,7 +1,7 @@
 #!/bin/bash
 # Usage: cmake/trim_arrow.sh LIBARROW OUTPUT_PATH COMPILER
 # Copies libarrow without its dependencies for cloud file systems, ORC and telemetry export, which Tercet does not use.
-# They are 100 shared libraries, and take most of the CPU time of a small ingest (journal/cli-start-up.md). libarrow
+# They are 100 shared libraries, and take most of the CPU time of a small ingest (journal/design/cli-start-up.md). libarrow
 # binds every symbol at load time, so libarrow-omitted.so defines theirs as one function that aborts. They are
 # renamed, since they would otherwise override those of the AWS libraries that libtercet-s3.so loads.
 set -euo pipefail

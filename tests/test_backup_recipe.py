@@ -1,4 +1,4 @@
-"""The backup command of docs/operations.md."""
+"""The backup command of docs/reference/operations.md."""
 
 import re
 import subprocess
@@ -7,7 +7,7 @@ from support.data import REPOSITORY_DIRECTORY
 
 
 def test_a_repeated_backup_fails_and_keeps_the_first(tmp_path):
-    command = re.search(r"^.*cp -aL.*$", (REPOSITORY_DIRECTORY / "docs/operations.md").read_text(), re.M)[0]
+    command = re.search(r"^.*cp -aL.*$", (REPOSITORY_DIRECTORY / "docs/reference/operations.md").read_text(), re.M)[0]
     (tmp_path / "cluster").mkdir(mode=0o700)
     for content, expected_status in [("first", 0), ("second", 1)]:
         (tmp_path / "cluster/cluster.json").write_text(content)

@@ -26,7 +26,7 @@ def test_the_nightly_script_reuses_old_days_and_can_be_repeated(start_cluster):
     today_index = int(time.time() * 1000 + MAX_TEST_MS) // DAY_MS
     time.sleep(max(0, today_index * DAY_MS / 1000 - time.time()))
     yesterday = f"{datetime.fromtimestamp((today_index - 1) * DAY_MS / 1000, UTC):%F}"
-    for example in read_examples(REPOSITORY_DIRECTORY / "docs/tutorial.md"):
+    for example in read_examples(REPOSITORY_DIRECTORY / "docs/guide/first-night.md"):
         if example.file_name:
             run_example(cluster, example)
     tables = {age: generate_day_flows(today_index - age, seed=age) for age in (31, 30, 2, 1)}

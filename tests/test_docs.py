@@ -1,4 +1,4 @@
-"""Runs the examples of the README and docs/ on a real cluster. docs/testing.md lists the fence languages."""
+"""Runs the examples of the README and docs/ on a real cluster. docs/internals/testing.md lists the fence languages."""
 
 import json
 import os
@@ -14,7 +14,7 @@ from support.data import REPOSITORY_DIRECTORY, generate_flows, generate_links
 
 from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
 
-PAGE_PATHS = [REPOSITORY_DIRECTORY / "README.md", *sorted(REPOSITORY_DIRECTORY.glob("docs/*.md"))]
+PAGE_PATHS = [REPOSITORY_DIRECTORY / "README.md", *sorted(REPOSITORY_DIRECTORY.glob("docs/**/*.md"))]
 RUNNABLE_LANGUAGES = {"sh", "python", "json", "sql"}
 FENCE_PATTERN = re.compile(r"^```(\w*)(?: file=(\S+))?\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 
@@ -30,7 +30,8 @@ def read_examples(page_path):
 
 
 def parametrize_pages(page_paths):
-    return pytest.mark.parametrize("page_path", page_paths, ids=[path.name for path in page_paths])
+    page_ids = [str(path.relative_to(REPOSITORY_DIRECTORY)) for path in page_paths]
+    return pytest.mark.parametrize("page_path", page_paths, ids=page_ids)
 
 
 def parse_jobs(text):
@@ -77,15 +78,19 @@ def stopped_cluster(tmp_path):
 
 
 @parametrize_pages([path for path in PAGE_PATHS if RUNNABLE_LANGUAGES & {fence[0] for fence in read_examples(path)}])
-def test_examples_run(page_path, stopped_cluster):
+def test_examples_run(page_path, stopped_cluster, capfd):
     examples = read_examples(page_path)
     first_example = next(example for example in examples if example.language in RUNNABLE_LANGUAGES)
-    if "tercet cluster up" not in first_example.text:
+    if page_path.parent.name != "guide" and "tercet cluster up" not in first_example.text:
         stopped_cluster.start_cluster(4, "64MiB", 1)
         stopped_cluster.ingest_table("flows", generate_flows(20_000), FLOW_SCHEMA)
         stopped_cluster.ingest_table("links", generate_links(), EDGE_SCHEMA)
+    previous_stdout = ""
     for example in examples:
+        if example.language == "console":
+            assert example.text in previous_stdout
         run_example(stopped_cluster, example)
+        previous_stdout = capfd.readouterr().out
 
 
 @parametrize_pages(PAGE_PATHS)
@@ -93,7 +98,7 @@ def test_every_fence_has_a_known_language(page_path):
     examples = read_examples(page_path)
     assert 2 * len(examples) == page_path.read_text().count("```")
     for example in examples:
-        assert example.language in RUNNABLE_LANGUAGES | {"bash", "text"}, example.text
+        assert example.language in RUNNABLE_LANGUAGES | {"bash", "console", "text"}, example.text
         if example.language == "bash":
             subprocess.run(["bash", "-n", "-c", example.text], check=True)
 

@@ -115,7 +115,7 @@ class Case:
         return all(predicate(record) for predicate in self.predicates)
 
     def must_fail(self, is_link_log):
-        """Apply the rule of docs/filters.md by evaluating the filters on every kind of record."""
+        """Apply the rule of docs/reference/filters.md by evaluating the filters on every kind of record."""
         for flags, seen in itertools.product(range(8), (0, WATERMARK + DAY_MS)):
             selections = {time: self.is_selected(Record(0, 0, time, seen, flags)) for time in TIMES}
             for earlier, later in itertools.pairwise(TIMES):

@@ -9,7 +9,7 @@ from support.http_api import read_metrics, send_request
 
 from bench.oracle import FLOW_SCHEMA
 
-OPENAPI = json.loads((REPOSITORY_DIRECTORY / "docs/openapi.json").read_text())
+OPENAPI = json.loads((REPOSITORY_DIRECTORY / "docs/reference/openapi.json").read_text())
 SORT = {"name": "sorted", "kind": "sort", "dataset": "flows", "key": ["src_addr"]}
 MARKUP_NAME = "<img src=x onerror=document.title='injected'>"
 RANKS = {"name": MARKUP_NAME, "kind": "ranks", "dataset": "flows", "column": "bytes", "values": [1]}

@@ -210,7 +210,7 @@ def test_no_mutex_wait_uses_the_wall_clock():
 
 def test_the_guarantees_name_existing_tests():
     directory = Path(__file__).parent
-    references = re.findall(r"`([a-z_]+): (\w+)`", (directory.parent / "docs/guarantees.md").read_text())
+    references = re.findall(r"`([a-z_]+): (\w+)`", (directory.parent / "docs/reference/guarantees.md").read_text())
     assert references
     for file_name, test_name in references:
         assert f"def test_{test_name}(" in (directory / f"test_{file_name}.py").read_text(), test_name

@@ -9,7 +9,7 @@ from upgrade.archives import extract_archive
 from upgrade.create_fixture import get_archive_path
 
 MASK = 2**64 - 1
-SEED, MULTIPLIER = 0x9E3779B97F4A7C15, 0xBF58476D1CE4E5B9  # See docs/formats.md.
+SEED, MULTIPLIER = 0x9E3779B97F4A7C15, 0xBF58476D1CE4E5B9  # See docs/internals/formats.md.
 
 
 def absorb_words(*words):
@@ -97,6 +97,19 @@ def test_other_records_are_not_taken_for_those_of_an_earlier_release(upgraded_cl
     assert "cannot verify" in upgraded_cluster.run_command("ingest", "links", path, *options, expected_status=2).stderr
     receipt = upgraded_cluster.run_json("ingest", "links", path, "--batch-id", "other")
     assert (receipt["duplicate"], receipt["record_count"]) == (False, len(rows))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the index has the same entry for a true repeat")
+@pytest.mark.parametrize("upgraded_cluster", ["0.3.1"], indirect=True)
+def test_a_constructed_file_is_no_repeat_of_an_ingest_without_a_keyed_checksum(upgraded_cluster):
+    table = pq.read_table(upgraded_cluster.directory / "links-0.parquet")
+    rows = table.to_pylist()
+    source = rows[0]["src_device"]
+    rows[0]["src_device"] ^= 1
+    rows[0]["dst_device"] ^= absorb_words(source, SEED, SEED) ^ absorb_words(source ^ 1, SEED, SEED)
+    path = upgraded_cluster.write_table(pa.Table.from_pylist(rows, table.schema))
+    receipt = upgraded_cluster.run_json("ingest", "links", path, "--batch-id", "links-0", expected_status=None)
+    assert not receipt.get("duplicate")
 
 
 def test_skip_stored_remembers_the_files_of_an_earlier_release_that_it_has_seen(upgraded_cluster):

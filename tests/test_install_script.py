@@ -109,7 +109,9 @@ def test_the_documented_copy_keeps_the_files_readable_for_running_processes(depl
     host = Host(deployment, 1)
     host.install_units()
     deployment.run_init("1234")
-    commands = re.findall(r"^rsync -a --chown.*", (REPOSITORY_DIRECTORY / "docs/deployment.md").read_text(), re.M)
+    commands = re.findall(
+        r"^rsync -a --chown.*", (REPOSITORY_DIRECTORY / "docs/reference/deployment.md").read_text(), re.M
+    )
     script = " && ".join(['mount --bind "$1/etc" /etc', *commands])
     script = script.replace("production/hosts/$host", '"$2"').replace("root@$host:/var", '"$1"')
     subprocess.run(["unshare", "--mount", "sh", "-c", script, "sh", host.root, host.source_directory], check=True)

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import tempfile
+import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -25,6 +26,7 @@ from bench.minio import ACCESS_KEY, BUCKET, SECRET_KEY
 
 SCHEMA = {"key": "u64", "site": "u8"}
 ROW_COUNT = 20_000
+READ_INTERVAL_SECONDS = 0.05
 JOB = {"name": "sorted", "kind": "sort", "dataset": "events", "key": ["key"], "rounds": 4}
 SMALL_JOB = JOB | {"where": "site < 2"}
 
@@ -109,6 +111,25 @@ def count_listed_rows(minio, url):
         return None
 
 
+@pytest.fixture
+def concurrent_reader(minio, url):
+    """Check that each read of the export gets an error, nothing, or all rows of SMALL_JOB or of JOB."""
+    row_counts, stop_event = set(), threading.Event()
+
+    def repeat_reads():
+        while not stop_event.wait(READ_INTERVAL_SECONDS):
+            row_counts.add(count_listed_rows(minio, f"{url}/sorted"))
+
+    with ThreadPoolExecutor(1) as pool:
+        reader = pool.submit(repeat_reads)
+        try:
+            yield
+        finally:
+            stop_event.set()
+    reader.result()
+    assert row_counts <= {None, 0, ROW_COUNT // 2, ROW_COUNT}
+
+
 def read_error(cluster, *arguments):
     result = cluster.run_command(*arguments, expected_status=None)
     assert result.returncode in (1, 2), result
@@ -175,6 +196,7 @@ def test_repair_restores_a_deleted_object(cluster, minio, url):
     check_objects(cluster, minio, JOB, report["jobs"][0], f"{url}/sorted")
 
 
+@pytest.mark.usefixtures("concurrent_reader")
 def test_a_killed_client_leaves_no_partial_export(private_cluster, minio, url):
     cluster = private_cluster
     cluster.set_failpoint("export.expire_bucket_lock", "enable")
@@ -183,6 +205,7 @@ def test_a_killed_client_leaves_no_partial_export(private_cluster, minio, url):
         "after_commit": ROW_COUNT // 2,
         "after_install": None,
         "before_object_deletion": None,
+        "before_grace_period": None,
         "after_manifest": ROW_COUNT,
     }.items():
         cluster.run_command(*make_command(cluster, SMALL_JOB, url))
@@ -206,8 +229,9 @@ def test_a_repeat_computes_a_committed_part_whose_upload_is_damaged(private_clus
     run_checked_command(cluster, minio, JOB, url, command)
 
 
+@pytest.mark.usefixtures("concurrent_reader")
 def test_a_lock_excludes_other_exports_until_it_expires(private_cluster, minio, url):
-    cluster = private_cluster
+    cluster, url = private_cluster, f"{url}/sorted"
     reports = [store_sort(cluster, job) for job in (JOB, SMALL_JOB)]
     commands = [["export", report["job_id"], "--output", url] for report in reports]
     failpoint_path = cluster.set_failpoint("export.before_publish", "once sleep 600000")
@@ -222,9 +246,12 @@ def test_a_lock_excludes_other_exports_until_it_expires(private_cluster, minio, 
     check_objects(cluster, minio, SMALL_JOB, reports[1], url)
 
 
-@pytest.mark.parametrize("failpoint", ["before_part", "before_manifest", "after_install", "before_object_deletion"])
+@pytest.mark.parametrize(
+    "failpoint", ["before_part", "before_manifest", "after_install", "before_object_deletion", "before_grace_period"]
+)
+@pytest.mark.usefixtures("concurrent_reader")
 def test_a_client_that_lost_its_lock_leaves_the_next_export_intact(private_cluster, minio, url, failpoint):
-    cluster = private_cluster
+    cluster, url = private_cluster, f"{url}/sorted"
     cluster.set_failpoint("export.expire_bucket_lock", "enable")
     reports = [store_sort(cluster, job) for job in (JOB, SMALL_JOB)]
     cluster.set_failpoint(f"export.{failpoint}", "once pause")
@@ -236,6 +263,7 @@ def test_a_client_that_lost_its_lock_leaves_the_next_export_intact(private_clust
     check_objects(cluster, minio, SMALL_JOB, reports[1], url)
 
 
+@pytest.mark.usefixtures("concurrent_reader")
 def test_an_export_survives_a_killed_exporter_and_server(private_cluster, minio, url):
     cluster = private_cluster
     cluster.set_failpoint("export.before_part", "once crash")
@@ -249,6 +277,7 @@ def test_an_export_survives_a_killed_exporter_and_server(private_cluster, minio,
 
 
 @pytest.mark.parametrize("options", [[], ["--distributed"]])
+@pytest.mark.usefixtures("concurrent_reader")
 def test_an_export_survives_a_killed_leader_and_server_during_its_uploads(private_cluster, minio, url, options):
     cluster = private_cluster
     gate = FailpointGate(cluster, "export.before_part")
@@ -276,6 +305,7 @@ def test_duckdb_and_pyarrow_read_the_bucket(cluster, minio):
     assert rows.to_pylist() == expected_rows
 
 
+@pytest.mark.usefixtures("concurrent_reader")
 def test_a_failed_export_leaves_the_previous_one(private_cluster, minio, url):
     report = private_cluster.run_json(*make_command(private_cluster, SMALL_JOB, url))
     private_cluster.set_failpoint("export.before_part", "once error")
@@ -283,6 +313,7 @@ def test_a_failed_export_leaves_the_previous_one(private_cluster, minio, url):
     check_objects(private_cluster, minio, SMALL_JOB, report["jobs"][0], f"{url}/sorted")
 
 
+@pytest.mark.usefixtures("concurrent_reader")
 def test_throttled_requests_are_retried(cluster, minio, url, monkeypatch):
     with run_throttling_proxy(minio.address) as (endpoint, failed_requests):
         monkeypatch.setitem(cluster.environment, "AWS_ENDPOINT_URL", endpoint)
@@ -304,13 +335,13 @@ def test_a_concurrent_reader_gets_one_whole_export(cluster, minio, url):
     assert count_listed_rows(minio, f"{url}/sorted") == ROW_COUNT
 
 
-@pytest.mark.parametrize("layout", ["client", "shared"])
-def test_an_incremental_export_keeps_days_by_etag(cluster, minio, url, tmp_path, layout):
+@pytest.mark.parametrize(("layout", "is_client_killed"), [("client", False), ("shared", False), ("client", True)])
+def test_an_incremental_export_keeps_days_by_etag(cluster, minio, url, tmp_path, layout, is_client_killed):
     nights = Nights(cluster, tmp_path, layout, {"net": JOBS["net"]}, "parquet")
     nights.options[1] = url
 
-    def run_night():
-        report = cluster.run_json(*nights.make_command())
+    def run_night(command=None):
+        report = cluster.run_json(*command or nights.make_command())
         shutil.rmtree(tmp_path / "client", ignore_errors=True)
         wait_for_objects(minio, f"{url}/net")
         minio.download_directory(url, tmp_path / "client/output")
@@ -321,7 +352,12 @@ def test_an_incremental_export_keeps_days_by_etag(cluster, minio, url, tmp_path,
     nights.ingest_days([3])
     nights.ingest_days([1], 10)
     nights.ingest_rows(rows[-3:], -1)
-    assert run_night() == 3
+    command = nights.make_command()
+    if is_client_killed:
+        cluster.set_failpoint("export.expire_bucket_lock", "once enable")
+        cluster.set_failpoint("export.before_grace_period", "once crash")
+        cluster.run_command(*command, expected_status=-signal.SIGKILL)
+    assert run_night(command) == 3
     part = read_manifest(minio, f"{url}/net")["parts"][0]
     minio.write_object(f"{url}/net/{part['file']}", bytes(part["size_bytes"]))
     assert run_night() < 4

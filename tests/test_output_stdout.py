@@ -6,11 +6,12 @@ import time
 import uuid
 
 import pytest
-from support.cluster import wait_until
+from support.cluster import is_sanitized_build, wait_until
 from support.data import build_table, generate_flows
 from support.exports import read_manifest
 
 from bench.oracle import FLOW_SCHEMA
+from bench.processes import read_peak_memory_bytes
 
 SCHEMA = {"n": "u64", "site": "u8"}
 GENERATOR = random.Random(1)
@@ -132,6 +133,19 @@ def test_an_unwritable_stdout_ends_the_batch(cluster, source, is_full):
     else:
         assert (result.returncode, result.stdout.splitlines(), result.stderr) == (0, SORTED_LINES[:3], "")
     assert cluster.run_json("batch", "list", "--limit", 1)["batches"] == batches
+
+
+def test_the_output_may_exceed_the_memory_of_the_client(cluster):
+    schema, row_count, label = {"n": "u64", "label": "string(1000)"}, 150_000, "x" * 1000
+    cluster.ingest_table("wide", build_table(schema, {"n": range(row_count), "label": [label] * row_count}), schema)
+    process = cluster.start_command("sort", "wide", "--key", "n", "--rounds", 10, "--output", "-")
+    assert process.stdout.readline() == "n,label,sign\n"
+    for index in range(row_count):
+        assert process.stdout.readline() == f'{index},"{label}",1\n'
+        # The remaining rows exceed the pipe's buffer, so the client is still running.
+        if index == row_count - 5000 and not is_sanitized_build():
+            assert 0 < read_peak_memory_bytes(process.pid) < row_count * len(label) / 2
+    assert finish_blocked_command(cluster, process)[0] == []
 
 
 def test_a_reader_may_pause_for_longer_than_a_client_may_be_silent(cluster):

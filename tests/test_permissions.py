@@ -67,7 +67,7 @@ def clients(cluster):
 
 def test_every_route_and_method_has_a_permission(cluster):
     assert {row for row in list_permission_rows() if " " not in row} == list_methods()
-    paths = json.loads((REPOSITORY_DIRECTORY / "docs/openapi.json").read_text())["paths"]
+    paths = json.loads((REPOSITORY_DIRECTORY / "docs/reference/openapi.json").read_text())["paths"]
     routes = {f"{method.upper()} {path}" for path, methods in paths.items() for method in methods}
     assert routes | {f"POST {path}" for path in find_in_sources(r'kRoute = "([^"]+)"')} <= list_permission_rows()
     for process_id in PROCESS_IDS:

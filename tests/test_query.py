@@ -8,10 +8,9 @@ from http.client import HTTPConnection
 
 import pytest
 from support.cluster import TERCET_PROGRAM, wait_until
-from support.data import REPOSITORY_DIRECTORY, build_table
+from support.data import build_table
 from support.http_api import get_http_address, get_token, send_request
 from tercet import Client, TercetError
-from test_docs import FENCE_PATTERN, Example, run_example
 
 SCHEMA = {"n": "u32", "label": "string(600)"}
 LABELS = ["007", "a\x1b[2J\nb"]
@@ -92,17 +91,6 @@ def test_commands_print_rows_as_text(cluster):
     assert [int(line.split()[0]) for line in text.splitlines() if line[:1].isdigit()] == list(range(10_000))
     remedy = text.split("`")[1].split()[1:]
     assert len(cluster.run_command(*remedy).stdout.splitlines()) == RECORD_COUNT + 1
-
-
-def test_the_tutorial_shows_the_output_of_its_incident(cluster, capfd):
-    section = (REPOSITORY_DIRECTORY / "docs/tutorial.md").read_text().split("## Investigate")[1].split("\n## ")[0]
-    tables = []
-    for example in map(Example._make, FENCE_PATTERN.findall(section)):
-        run_example(cluster, example)
-        if example.language == "text" and not example.file_name:
-            assert example.text in capfd.readouterr().out
-            tables.append(example.text)
-    assert "edge1 transit" in tables[-1]
 
 
 def test_queries_reach_the_leader_through_a_standby_and_a_failover(start_cluster):

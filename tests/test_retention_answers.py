@@ -119,6 +119,14 @@ def test_undo_restores_the_time_zone(cluster):
     assert ingest_noon(5) == "2026-01-05T11:00:00.000Z"
 
 
+def test_a_replacement_keeps_the_time_zone_that_it_used(start_cluster, tmp_path):
+    cluster, path = start_cluster(2), tmp_path / "times.csv"
+    for index, options in enumerate([["--timezone", "+05:00"], ["--replace", "0"], ["--replace", "1"]]):
+        path.write_text(f"time,n\n2026-01-05 08:00:00,{index}\n")
+        cluster.run_command("ingest", "t", path, "--batch-id", index, *options)
+        assert cluster.run_json("dataset", "describe", "t")["timezone"] == "+05:00"
+
+
 @pytest.mark.parametrize("time", ["20260106", "1767657600"])
 def test_expire_refuses_a_number_in_another_notation(cluster, time):
     ingest_rows(cluster, time, generate_rows(10, seed=1, first_day=20_000))

@@ -1,4 +1,4 @@
-"""Reduced forms of the scale runs in docs/benchmarks.md."""
+"""Reduced forms of the scale runs in docs/internals/benchmarks.md."""
 
 import os
 import random

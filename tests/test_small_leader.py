@@ -175,6 +175,24 @@ def test_a_long_poll_does_not_keep_the_memory_of_a_large_body(start_cluster):
     assert not json.loads(text)["is_finished"]
 
 
+def test_concurrent_reads_of_a_large_ended_batch_restart_no_leader(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, "256MiB")
+    jobs = [COUNT_JOB | {"name": f"job-{index}", "where": f"key >= {index}"} for index in range(1500)]
+    report = cluster.run_batch(jobs)
+    restart_with_cap(cluster, "32MiB")
+    cluster.run_command("batch", "show", report["batch_id"])
+
+    def read_results(_):
+        status, text = send_request(cluster, "get", f"/v1/batches/{report['batch_id']}")
+        assert status == 200, text
+        return [job["result"] for job in json.loads(text)["jobs"]]
+
+    with ThreadPoolExecutor(16) as executor:
+        for results in executor.map(read_results, range(32)):
+            assert results == [job["result"] for job in report["jobs"]]
+    assert count_leader_starts(cluster) == 2
+
+
 def list_batch_ids(cluster):
     return [batch["batch_id"] for batch in cluster.run_json("batch", "list", "--limit", 2 * QUERY_COUNT)["batches"]]
 

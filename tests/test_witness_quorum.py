@@ -79,6 +79,19 @@ def test_a_third_witness_reveals_a_rollback_while_a_recorder_is_dead(start_clust
     assert_dataset_equals(cluster, "t", TABLES)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the started disks equal those of a plain restart")
+def test_snapshots_of_all_machines_but_a_dead_one_are_not_served(start_cluster):
+    """See journal/design/rollback-evidence.md. The first test of this file requires service from the same state."""
+    cluster = start_loaded_cluster(start_cluster, 9)
+    process_ids = CONTROL_PLANE + list_worker_ids(range(1, 9))
+    snapshots = take_snapshots(cluster, process_ids)
+    ingest_rows(cluster, "t", TABLES[1])
+    restore_snapshots(cluster, snapshots)
+    start_processes(cluster, process_ids)
+    if cluster.run_json("dataset", "describe", "t", expected_status=None).get("record_count") == len(TABLES[0]):
+        pytest.fail("the leader serves a catalog without the second ingest")
+
+
 def restore_changed_files(backup_directory, directory, is_in_place):
     """Restore as `rsync --checksum --delete` does, and with `is_in_place` as its `--inplace` does."""
     for path in sorted(directory.rglob("*"), reverse=True):

@@ -140,6 +140,15 @@ def list_tie_breakers(dataset: Dataset, job: Document) -> list[str]:
     return [*(name for name in dataset.schema if name in names and name not in job["key"]), "sign"]
 
 
+def build_output_query(dataset: Dataset, job: Document, scan: str) -> str:
+    """Return the fingerprint query of the exported rows that the table expression `scan` reads."""
+    names = list_output_columns(dataset, job)
+    selection = dataset.build_selection(names, scan)
+    return build_fingerprint_query(
+        f"select {build_hash(dataset, names)} as row_hash, sign as multiplicity from ({selection})"
+    )
+
+
 def check_parts(dataset: Dataset, job: Document, paths: list[Path]) -> tuple[int, int, dict[Path, pa.Table]]:
     """Check the types and order of `paths`. Return their row count, fingerprint, and first and last rows."""
     names = list_output_columns(dataset, job)
@@ -153,10 +162,9 @@ def check_parts(dataset: Dataset, job: Document, paths: list[Path]) -> tuple[int
 
     record_count = fingerprint = 0
     if paths:
-        selection = dataset.build_selection(names, build_file_scan(paths))
-        rows = f"select {build_hash(dataset, names)} as row_hash, sign as multiplicity from ({selection})"
+        query = build_output_query(dataset, job, build_file_scan(paths))
         with open_database(count_records(paths)) as connection:
-            record_count, fingerprint, _ = connection.execute(build_fingerprint_query(rows)).fetchall()[0]
+            record_count, fingerprint, _ = connection.execute(query).fetchall()[0]
     return record_count, fingerprint, end_rows
 
 

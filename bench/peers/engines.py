@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from bench.peers.staging import Dataset
 
-# At the memory limit, these make DuckDB keep its pages between queries; see journal/peer-tuning.md.
+# At the memory limit, these make DuckDB keep its pages between queries; see journal/design/peer-tuning.md.
 DUCKDB_ALLOCATOR_SIZES = [
     "block_allocator_memory",
     "allocator_flush_threshold",

@@ -1,5 +1,5 @@
 // simulate_night REQUEST.json: runs the real planner and scheduler against modelled machines, and prints the result as
-// JSON. bench/simulation.py writes the request and documents its fields. See journal/simulated-night.md.
+// JSON. bench/simulation.py writes the request and documents its fields. See journal/design/simulated-night.md.
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 

@@ -1,5 +1,5 @@
 // The *feature version* numbers all stored and RPC formats together. A cluster writes those of its stored feature
-// version, which is raised only when all of its programs read the new ones. docs/formats.md has the procedure.
+// version, which is raised only when all of its programs read the new ones. See docs/internals/formats.md.
 #pragma once
 
 #include <cstdint>

@@ -12,7 +12,7 @@ namespace tercet {
 std::optional<uint64_t> get_usable_memory_bytes();
 // Throws MemoryLimitError, naming the cap that would do, unless the usable memory is at least `required_bytes`.
 void check_memory_cap(uint64_t required_bytes, std::string_view description);
-// The same for `required_bytes` beside everything that is allocated now.
+// Like check_memory_cap, for `required_bytes` beside everything that is allocated now.
 void check_free_memory(uint64_t required_bytes, std::string_view description);
 
 // Returns how much of the usable memory counts toward the cap now, with stacks and freed heap. Returns 0 without a cap.

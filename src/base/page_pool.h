@@ -1,5 +1,6 @@
 // Keeps the huge pages of freed scratch arrays for the next ones. The first touch of a new page costs 50 ms per GiB
-// for zeroing, and up to 2.5 s per GiB in a virtual machine whose host has reclaimed it; see journal/sort-page-pool.md.
+// for zeroing, and up to 2.5 s per GiB in a virtual machine whose host has reclaimed it; see
+// journal/design/sort-page-pool.md.
 #pragma once
 
 #include "base/memory.h"

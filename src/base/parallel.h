@@ -17,7 +17,7 @@ bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_token);
 // Makes the calling thread, and the threads that it starts, yield the CPU to latency-sensitive ones. Irreversible.
 void lower_thread_priority();
 // Like lower_thread_priority, for a thread that feeds a disk and so waits often: when it wakes up, it preempts a task
-// instead of waiting for the end of that task's time slice. See journal/sort-output-timeline.md.
+// instead of waiting for the end of that task's time slice. See journal/design/sort-output-timeline.md.
 void set_writer_priority();
 // Returns true after either function.
 bool is_thread_priority_lowered();

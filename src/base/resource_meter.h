@@ -1,4 +1,4 @@
-// Samples what this process's task threads wait for. See journal/limiting-resource.md. Thread-safe.
+// Samples what this process's task threads wait for. See journal/design/limiting-resource.md. Thread-safe.
 #pragma once
 
 #include <atomic>

@@ -1,5 +1,5 @@
 // Keeps a disk's queue short while small ingests wait for their fsyncs. A disk serves requests in order, so an fsync
-// takes as long as several passes through all the bytes in flight; see journal/ingest-latency.md.
+// takes as long as several passes through all the bytes in flight; see journal/design/ingest-latency.md.
 #pragma once
 
 #include <atomic>

@@ -14,7 +14,7 @@ namespace tercet {
 inline constexpr uint32_t kDefaultReplicaCount = 3;
 inline constexpr uint32_t kMaxReplicaCount = 8;
 
-// docs/storage.md describes each setting under its name here.
+// docs/reference/storage.md describes each setting under its name here.
 struct StorageSettings {
   uint64_t repair_grace_seconds = 600;
   uint64_t repair_bytes_per_second = 0;  // 0 derives it from the machines' rates.

@@ -1,6 +1,6 @@
 // The catalog of datasets and stored job output, as a deterministic state machine. It does no I/O.
 //
-// DatasetCatalog, CatalogChange and every type inside them are stored. docs/formats.md says how to change one.
+// DatasetCatalog, CatalogChange and every type inside them are stored. To change one, see docs/internals/formats.md.
 #pragma once
 
 #include <cereal/types/set.hpp>
@@ -59,7 +59,7 @@ struct DatasetCatalog {
   bool is_purge_effective(const PurgeHistory& purge) const;
   // Returns whether `other` is a position of this catalog's history.
   bool shares_history(const HistoryPosition& other) const;
-  // The same, but also true if `other` precedes every dataset or the last recovery.
+  // Like shares_history, but also true if `other` precedes every dataset or the last recovery.
   bool includes_position(const HistoryPosition& other) const;
   bool has_only_settings() const {
     return position.sequence == StartSequence{}.sequence && datasets.empty() && tables.empty() && tokens.empty();

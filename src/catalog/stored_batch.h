@@ -1,4 +1,4 @@
-// What the leader stores about batches. docs/formats.md says how to change these types.
+// What the leader stores about batches. docs/internals/formats.md says how to change these types.
 #pragma once
 
 #include <array>

@@ -7,7 +7,7 @@
 
 namespace tercet {
 
-// A member's record in etcd. docs/formats.md says how to change it.
+// A member's record in etcd. docs/internals/formats.md says how to change it.
 struct StoredWorker {
   WorkerId id = 0;
   uint64_t incarnation = 0;

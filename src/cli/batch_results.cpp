@@ -64,7 +64,7 @@ std::optional<std::string> add_stored_rows(ClusterClient& cluster, Json& job, in
     Json document = read_first_rows(cluster, job["job_id"], submit_unix_ms);
     job["result"]["rows"] = std::move(document.at("rows"));
   } catch (const Error& error) {
-    // These two mean that the output was exported instead of stored, or was deleted.
+    // These conditions mean that the output was exported instead of stored, or was deleted.
     if (error.get_code() != ErrorCode::kInvalidInput && error.get_code() != ErrorCode::kNotFound) throw;
     return format_text("the table omits the rows of job \"{}\": {}", name, error.what());
   }

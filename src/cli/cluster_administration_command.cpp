@@ -69,7 +69,7 @@ void add_administration_commands(CLI::App& cluster, CommandContext& context) {
   const auto options = std::make_shared<DeploymentOptions>();
   const auto host_list_path = std::make_shared<std::string>();
   CLI::App* init = cluster.add_subcommand("init", "Write each host's configuration and credentials, or add workers");
-  init->add_option("hosts", *host_list_path, "File with one \"HOST [workers=N] [rack=NAME]\" per line")
+  init->add_option("hosts", *host_list_path, "File with one \"HOST [workers=N] [rack=NAME] [disks=PATH,...]\" per line")
       ->required()
       ->check(CLI::ExistingFile);
   add_provisioning_options(*init, options->provisioning, "Workers per host (default 1)", "required for a new cluster");

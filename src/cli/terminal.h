@@ -12,7 +12,7 @@ std::string escape_control_characters(std::string_view text);
 
 // Returns false if the reader has closed its pipe, and throws kIo for any other failure.
 bool try_write_to_stdout(std::string_view text);
-// The same, for output that needs no further work.
+// Like try_write_to_stdout, for output that needs no further work.
 void write_to_stdout(std::string_view text);
 
 // Each prints one escaped line on stderr. A write error is ignored, so that a full log disk stops no command.

@@ -23,7 +23,7 @@ struct ProcessStatus {
   uint64_t generation = 0;  // Of an etcd member's state.
   bool is_answering = false;
   bool is_rejecting = false;  // It has other credentials than the caller.
-  bool is_waiting = false;    // These three are those of MemberStatus.
+  bool is_waiting = false;    // As in MemberStatus, like `block_cause` and `has_host_problem`.
   BlockCause block_cause = BlockCause::kNone;
   bool has_host_problem = false;
   uint64_t peak_memory_bytes = 0;

@@ -16,8 +16,9 @@ namespace tercet {
 
 template <class Request>
 Request::Response call_upload_route(ClusterClient& cluster, const Request& request) {
-  return decode_rpc_message<typename Request::Response>(unwrap_message(
-      cluster.call_api("POST", std::string(Request::kRoute), wrap_message(encode_rpc_message(request)))));
+  const Json body = wrap_message(encode_rpc_message(request));  // The encoded message is freed before the call.
+  return decode_rpc_message<typename Request::Response>(
+      unwrap_message(cluster.call_api("POST", std::string(Request::kRoute), body)));
 }
 
 struct EncodedSegment {

@@ -11,6 +11,10 @@ struct UntrackedFile : IngestedFile {
 };
 using UntrackedFiles = std::multimap<std::pair<uint64_t, uint64_t>, UntrackedFile>;  // By record count and checksum.
 
+inline bool may_have_live_records(const RegistryMatch* match) {
+  return match != nullptr && (!match->is_undone || match->version.value().is_appended);
+}
+
 // The entries that a client has read of a dataset's file registry.
 class RegistryView {
  public:

@@ -70,7 +70,7 @@ class Membership {
   // Forgets the unconfigured workers that are down.
   void forget_unconfigured_workers();
 
-  // These four do not block. See FailureDetector for `heartbeat_number`. The first throws as check_admission.
+  // record_* and expire_workers never block. record_heartbeat (see FailureDetector) throws as check_admission.
   uint64_t record_heartbeat(const WorkerDescription& description, const WorkerLoad& load);
   void record_disk_failure(WorkerId id, const std::string& error);
   void record_disconnect(WorkerId id, uint64_t heartbeat_number);

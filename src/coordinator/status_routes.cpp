@@ -16,7 +16,7 @@ constexpr unsigned char kStatusPage[] = {
 #embed "status_page.html"
 };
 constexpr unsigned char kOpenApiDocument[] = {
-#embed "../../docs/openapi.json"
+#embed "../../docs/reference/openapi.json"
 };
 
 constexpr Duration kConfirmationTimeout = 500ms;  // Below the timeout of `cluster status`.

@@ -1,5 +1,5 @@
 // Reads extents of files that are larger than memory into reused buffers. Through the page cache, the same reads take
-// several times the CPU time; see journal/shuffle-write-once.md.
+// several times the CPU time; see journal/design/shuffle-write-once.md.
 #pragma once
 
 #include <linux/aio_abi.h>

@@ -45,7 +45,7 @@ class AttemptInputs {
   uint64_t get_progress() const { return progress_; }
   // Returns only `received_bytes`, of every chunk so far.
   std::map<JobIndex, JobTraffic> get_interim_traffic() const;
-  // These two count a reader's bytes when it finishes or abandons a source.
+  // get_traffic and get_scratch_read_bytes count a reader's bytes when it finishes or abandons a source.
   std::map<JobIndex, JobTraffic> get_traffic() const;
   uint64_t get_scratch_read_bytes() const { return scratch_read_bytes_; }
 

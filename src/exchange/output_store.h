@@ -28,7 +28,7 @@ class OutputStore {
   std::vector<Bytes> take_loaded_statuses() { return std::move(loaded_statuses_); }
 
   std::shared_ptr<AttemptOutput> create_output(uint64_t attempt_id, uint64_t parameter_hash);
-  // These three do not block.
+  // find_output, discard_output and get_resident_bytes do not block.
   std::shared_ptr<AttemptOutput> find_output(uint64_t attempt_id) const;  // Or null.
   void discard_output(uint64_t attempt_id);
   int64_t get_resident_bytes() const;

@@ -1,4 +1,5 @@
-// Groups a task's chunks by partition before they reach the disk. journal/shuffle-write-once.md has the measurements.
+// Groups a task's chunks by partition before they reach the disk. journal/design/shuffle-write-once.md has the
+// measurements.
 //
 // Once the buffer has filled, a thread sweeps over the partitions again and again, and writes each one's chunks
 // whenever free pages are scarce. A sweep is a run. A partition has had a whole sweep to grow when its turn comes, and

@@ -46,7 +46,7 @@ class StoredRun {
   const std::vector<RunIndexPage>& get_pages() const { return pages_; }
   // Keeps `entries`, the whole index, in memory if `budget` has room. Otherwise every lookup reads an index page.
   void cache_index(MemoryBudget& budget, std::span<const RunIndexEntry> entries);
-  // These two throw kCorrupt.
+  // read_index and find_extents throw kCorrupt.
   std::vector<RunIndexEntry> read_index() const;
   // Returns the extents that hold `ranges`, in file order.
   std::vector<StripeReader::Extent> find_extents(std::span<const PartitionRange> ranges) const;

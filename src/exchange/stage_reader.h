@@ -37,7 +37,7 @@ class StageReader final : public ChunkReader {
 
   std::map<AttemptId, std::string> unfinished_addresses_;
   size_t replacement_count_ = 0;  // Those that have been applied.
-  // An unfinished source is in one of these four.
+  // An unfinished source is in one of the members of this block.
   std::deque<AttemptId> unstarted_ids_;
   std::map<AttemptId, Clock::time_point> retry_times_;
   std::list<SourceStream> waiting_streams_;

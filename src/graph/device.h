@@ -56,7 +56,7 @@ inline bool is_ranked_lower(uint64_t left_rank, const Word* left, uint64_t right
 // Maps `hash` uniformly to [0, count) by its high bits.
 inline size_t scale_hash(uint64_t hash, size_t count) { return (Uint128{hash} * count) >> 64; }
 
-// These three are nearly independent of each other and of the order of ranks.
+// A device's slot, owner and group are nearly independent of each other and of the order of ranks.
 inline size_t get_device_slot(uint64_t rank, size_t slot_count) {
   return scale_hash(rank * 0x9E3779B97F4A7C15, slot_count);
 }

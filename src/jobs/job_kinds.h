@@ -1,4 +1,4 @@
-// The registry of job kinds. A new kind needs an entry in job_kinds.cpp and its schema in docs/openapi.json.
+// The registry of job kinds. A new kind needs an entry in job_kinds.cpp and its schema in docs/reference/openapi.json.
 #pragma once
 
 #include "planning/job_kind.h"

@@ -102,6 +102,18 @@ PlanningResult plan_family(std::vector<JobSpec> jobs, const DatasetProfile& data
   return result;
 }
 
+// Returns the threads per worker for plans that could share their scans. Every scan thread has its own buffers in each
+// plan, so more threads would make each plan scan alone. The workers' other threads run the plans' reducers meanwhile.
+uint32_t choose_shared_thread_count(const DatasetProfile& dataset, const ClusterProfile& cluster) {
+  // With these, the statistics' tables and every plan's threads fit beside the share of a sort's scan.
+  constexpr uint64_t kTableBytes = 44 * kMiB;
+  constexpr uint64_t kThreadBytes = 20 * kMiB;
+  if (!exceeds_worker_memory(dataset.stored_bytes, cluster)) return cluster.thread_count;
+  return std::min<uint64_t>(
+      cluster.thread_count,
+      (std::max(cluster.task_memory_bytes, kTableBytes + 2 * kThreadBytes) - kTableBytes) / kThreadBytes);
+}
+
 const TaskFunctionTable& find_function_table(std::string_view name) {
   for (const JobKind& kind : list_job_kinds()) {
     for (const JobFamily* family : {kind.family, kind.limited_family}) {
@@ -153,10 +165,14 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
       result.estimates[job.index].invalid_reason = error.what();
     }
   }
+  std::map<std::string, size_t> group_counts;  // By dataset.
+  for (const auto& [key, jobs] : groups) ++group_counts[jobs[0].dataset];
   ClusterProfile remaining_cluster = cluster;
   for (auto& [key, jobs] : groups) {
     DatasetProfile dataset = datasets.at(jobs[0].dataset);
     if (sort_reuses.contains(jobs[0].index)) restrict_dataset_profile(dataset, sort_reuses.at(jobs[0].index));
+    remaining_cluster.thread_count =
+        group_counts[jobs[0].dataset] > 1 ? choose_shared_thread_count(dataset, cluster) : cluster.thread_count;
     PlanningResult family_result = plan_family(std::move(jobs), dataset, remaining_cluster);
     result.estimates.merge(family_result.estimates);
     std::ranges::move(family_result.plans, std::back_inserter(result.plans));

@@ -16,7 +16,7 @@ class EtcdClient {
   // Posts `body` to /v3/`method` on member `member_index`, once. Throws kResourceExhausted if a size limit is
   // exceeded, kInternal for a malformed request, and otherwise kUnavailable: the request may yet apply.
   Json call_member(size_t member_index, std::string_view method, std::string_view body, Duration timeout);
-  // The same on the member that answered last. After kUnavailable, the next call uses another member.
+  // Like call_member, on the member that answered last. After kUnavailable, the next call uses another member.
   Json call_cluster(std::string_view method, std::string_view body, Duration timeout);
   // Returns the response to make_barrier_request: the member has then applied every earlier write.
   Json commit_barrier(size_t member_index, Duration timeout);

@@ -29,7 +29,7 @@ class LeaderLease {
               const TakeoverCondition& should_take_over);
 
   uint64_t get_epoch() const { return epoch_; }
-  // See MetadataStore for these two.
+  // See MetadataStore for check_epoch and wait_for_confirmation.
   void check_epoch(uint64_t seen_epoch);
   bool wait_for_confirmation(Clock::time_point start_time, Duration timeout);
   // Runs `operations` atomically if this process is the leader and every comparison of `conditions` holds, and
@@ -67,7 +67,7 @@ class LeaderLease {
   std::atomic<uint64_t> renewal_count_ = 0;
   std::mutex operation_mutex_;
   std::multiset<uint64_t> operation_start_counts_;  // `renewal_count_` at the start of each monitored operation.
-  std::mutex confirmation_mutex_;                   // Guards the next two times.
+  std::mutex confirmation_mutex_;                   // Guards `confirmed_time_` and `awaited_time_`.
   Clock::time_point confirmed_time_;                // When the latest request that passed the fence was sent.
   Clock::time_point awaited_time_;                  // A caller waits until `confirmed_time_` is after it.
   std::condition_variable_any request_condition_;

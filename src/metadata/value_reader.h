@@ -28,7 +28,7 @@ struct ChunkedValue {
 Json make_sealed_put(std::string_view stored_key, std::string_view content);
 // Returns what follows the seal, or nothing if `stored_value` has no intact one.
 std::optional<std::string> try_unseal_value(std::string_view stored_key, std::string_view stored_value);
-// The same, but throws kCorrupt.
+// Like try_unseal_value, but throws kCorrupt.
 std::string unseal_value(const std::string& stored_key, std::string_view stored_value);
 std::optional<ChunkedValue> parse_chunked_value(std::string_view content);
 std::string make_chunk_key(const std::string& blob_id, size_t index, const std::string& key);
@@ -48,7 +48,7 @@ class ValueReader {
       : send_request_(std::move(send_request)), revision_(revision) {}
 
   uint64_t get_read_revision() const { return revision_; }
-  // These two advance `range` past each visited entry, so that a call can be continued after an exception.
+  // scan_entries and visit_values advance `range` past each visited entry, so a call can continue after an exception.
   void scan_entries(KeyRange& range, bool is_keys_only, const EntryVisitor& visit);
   void visit_values(KeyRange& range, const ValueVisitor& visit);
   // Returns what follows the seal.

@@ -77,9 +77,33 @@ void find_candidates(size_t row_count, PagePlan& plan) {
   }
 }
 
+// Returns the number of leading zero bytes of each lane.
+HWY_INLINE WordVector count_leading_zero_bytes(WordVector words) {
+#if HWY_TARGET <= HWY_AVX3
+  return hn::ShiftRight<3>(hn::LeadingZeroCount(words));
+#else
+  const auto bytes = hn::BitCast(kByteTag, hn::ReverseLaneBytes(words));
+  const WordVector is_zero = hn::BitCast(kWordTag, hn::VecFromMask(kByteTag, hn::Eq(bytes, hn::Zero(kByteTag))));
+  const WordVector is_leading = hn::AndNot(hn::Add(is_zero, set_words(1)), is_zero);
+  return hn::SumsOf8(hn::And(hn::BitCast(kByteTag, is_leading), hn::Set(kByteTag, 1)));
+#endif
+}
+
+// Returns which addresses of `plain`, from `row` on, equal those of their candidates, if those are earlier.
+HWY_INLINE WordMask compare_candidates(const uint8_t* plain, size_t row, const PagePlan& plan) {
+  const hn::Full128<uint8_t> tag;
+  uint64_t bits = 0;
+  TERCET_UNROLL(8)
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    const auto load_address = [&](size_t index) HWY_ATTR { return hn::LoadU(tag, plain + index * kAddressSize); };
+    const size_t candidate = std::min<size_t>(plan.candidates[row + lane], row + lane);
+    bits |= uint64_t{hn::AllTrue(tag, hn::Eq(load_address(row + lane), load_address(candidate)))} << lane;
+  }
+  return convert_bits_to_mask(kWordTag, bits);
+}
+
 // Copies from the candidate if it is equal, and otherwise from the previous row or from the first IPv4 row.
-void choose_copies(ColumnWords words, size_t row_count, PagePlan& plan) {
-  const hn::RebindToSigned<WordTag> index_tag;
+void choose_copies(ColumnWords words, size_t row_count, const uint8_t* plain, PagePlan& plan) {
   const Word* const highs = words[0];
   const Word* const lows = words[1];
   WordVector previous_high = set_words(~highs[0]);
@@ -89,12 +113,11 @@ void choose_copies(ColumnWords words, size_t row_count, PagePlan& plan) {
     if (plan.is_repeat[row / 8] == 0xFF) return;
     const WordVector low = hn::MaskedLoad(is_valid, kWordTag, lows + row);
     const WordVector rows = hn::Add(hn::Iota(kWordTag, 0), set_words(row));
-    const WordVector high_bits = hn::LeadingZeroCount(hn::Xor(high, get_predecessors(previous_high, high)));
-    const WordVector low_bits = hn::LeadingZeroCount(hn::Xor(low, get_predecessors(previous_low, low)));
+    const WordVector high_size = count_leading_zero_bytes(hn::Xor(high, get_predecessors(previous_high, high)));
+    const WordVector low_size = count_leading_zero_bytes(hn::Xor(low, get_predecessors(previous_low, low)));
     previous_high = high;
     previous_low = low;
-    WordVector size =
-        hn::ShiftRight<3>(hn::MaskedAddOr(high_bits, hn::Eq(high_bits, set_words(64)), high_bits, low_bits));
+    WordVector size = hn::MaskedAddOr(high_size, hn::Eq(high_size, set_words(sizeof(Word))), high_size, low_size);
     WordVector distance = set_words(1);
 
     const WordMask is_ipv4 =
@@ -110,9 +133,7 @@ void choose_copies(ColumnWords words, size_t row_count, PagePlan& plan) {
     // A row of a run still holds its hash, which need not be an earlier row.
     const WordVector candidates = hn::PromoteTo(kWordTag, hn::Load(kRowTag, &plan.candidates[row]));
     const WordMask is_earlier = hn::MaskedLt(is_valid, candidates, rows);
-    const auto indexes = hn::BitCast(index_tag, hn::IfThenElseZero(is_earlier, candidates));
-    const WordMask copies_all = hn::And(hn::MaskedEq(is_earlier, hn::GatherIndex(kWordTag, highs, indexes), high),
-                                        hn::Eq(hn::GatherIndex(kWordTag, lows, indexes), low));
+    const WordMask copies_all = hn::And(is_earlier, compare_candidates(plain, row, plan));
     size = hn::IfThenElse(copies_all, set_words(kAddressSize), size);
     distance = hn::MaskedSubOr(distance, copies_all, rows, candidates);
 
@@ -195,7 +216,7 @@ uint8_t* encode_addresses(ColumnWords words, size_t row_count, uint8_t* scratch,
   PagePlan plan;
   scan_addresses(words, row_count, scratch, plan);
   find_candidates(row_count, plan);
-  choose_copies(words, row_count, plan);
+  choose_copies(words, row_count, scratch, plan);
   return write_elements(plan, scratch, row_count, write_varint(row_count * kAddressSize, output));
 }
 

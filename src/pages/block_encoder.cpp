@@ -173,9 +173,8 @@ size_t BlockEncoder::plan_dictionary(ColumnState& column, size_t page_size) {
   const uint8_t* const start = output_;
   add_entry_page(column, dictionary, 0);
   const double entry_bytes = static_cast<double>(output_ - start) / static_cast<double>(counts.size());
-  if (index_bytes + new_share * entry_bytes + kMinSavedBytesPerIndexByte * index_size >
-      static_cast<double>(page_size) / row_count)
-    return 0;
+  const double min_saved_bytes = prefers_dictionaries_ ? 0 : kMinSavedBytesPerIndexByte * index_size;
+  if (index_bytes + new_share * entry_bytes + min_saved_bytes > static_cast<double>(page_size) / row_count) return 0;
   return std::min(2 * kMaxBlockRowCount + static_cast<size_t>(singleton_share * kExpectedGroupRowCount),
                   ValueDictionary::kMaxCapacity);
 }
@@ -234,10 +233,15 @@ size_t BlockEncoder::encode_block(BlockView& block, uint8_t* output) {
   group_size_ += output_ - output;
   group_row_count_ += row_count_;
   const size_t max_row_count = has_full_dictionary ? kMinGroupRowCount : kMaxRowGroupRowCount;
-  if (!is_continued_ && (group_size_ >= kRowGroupBytes || group_row_count_ >= max_row_count)) {
-    add_page(columns_[0], {.kind = PageKind::kRowGroupEnd}, get_page_start());
-    start_row_group();
-  }
+  if (!is_continued_ && (group_size_ >= kRowGroupBytes || group_row_count_ >= max_row_count)) end_row_group(output_);
+  return output_ - output;
+}
+
+size_t BlockEncoder::end_row_group(uint8_t* output) {
+  if (group_row_count_ == 0) return 0;
+  output_ = output;
+  add_page(columns_[0], {.kind = PageKind::kRowGroupEnd}, get_page_start());
+  start_row_group();
   return output_ - output;
 }
 

@@ -11,7 +11,7 @@ namespace tercet {
 inline constexpr size_t kMaxRowGroupRowCount = size_t{1} << 20;
 
 // Encodes the blocks of one Parquet file as page lists, as a rule with one data page per column.
-// journal/parquet-export.md compares this with Arrow's column writer.
+// journal/design/parquet-export.md compares this with Arrow's column writer.
 class BlockEncoder {
  public:
   // Integers of over 8 bits and addresses get dictionaries where those are smaller, within `dictionary_bytes`.
@@ -20,11 +20,15 @@ class BlockEncoder {
   // What it charges beside `dictionary_bytes` if all columns are integers or addresses.
   static constexpr size_t kMinMemoryBytes = 2 * (16 * kMaxBlockRowCount + kArrayPaddingBytes);
 
+  // Also uses dictionaries that save too few bytes to pay for their time.
+  void prefer_dictionaries() { prefers_dictionaries_ = true; }
   void start_row_group();
   // Makes all further pages fit an existing row group, whose columns have these dictionary entries and codecs.
   void continue_row_group(std::span<const std::vector<Word>> dictionaries, std::span<const PageCodec> codecs);
   // Writes the page list of `block`, which is not empty, and returns its size.
   size_t encode_block(BlockView& block, uint8_t* output);
+  // Ends the row group, unless it is empty, with a page at `output`, the end of the last list. Returns the added size.
+  size_t end_row_group(uint8_t* output);
 
  private:
   struct ColumnState : OutputColumn {
@@ -77,6 +81,7 @@ class BlockEncoder {
   Array<uint8_t> scratch_;
   Reservation dictionary_reservation_;  // Until the first use of dictionary_memory_.
   std::optional<ScratchArray<Word>> dictionary_memory_;
+  bool prefers_dictionaries_ = false;
   bool is_continued_ = false;
   size_t group_size_ = 0;
   size_t group_row_count_ = 0;

@@ -16,9 +16,9 @@ struct FrameHeader {
 };
 
 // The checksum binds a frame to its stream and position.
-uint64_t compute_checksum(SegmentId id, uint64_t first_row, const FrameHeader& header, ByteSpan list) {
+uint64_t compute_checksum(SegmentId id, uint64_t first_row, const FrameHeader& header, uint64_t list_hash) {
   const std::array<uint64_t, 4> position{header.magic, id, first_row, header.row_count};
-  return hash_bytes(view_bytes(position), hash_bytes(list));
+  return hash_bytes(view_bytes(position), list_hash);
 }
 
 }  // namespace
@@ -27,41 +27,63 @@ bool is_page_stream_supported(const Schema& schema) {
   return std::ranges::all_of(list_output_columns(schema, /*has_sign=*/false), &OutputColumn::is_integer_or_address);
 }
 
-PageStreamWriter::PageStreamWriter(MemoryBudget& budget, SegmentId id, const Schema& schema, bool has_sign,
-                                   size_t dictionary_bytes, Sink sink)
+PageFrameEncoder::PageFrameEncoder(MemoryBudget& budget, const Schema& schema, bool has_sign, size_t dictionary_bytes)
     : sign_word_(schema.get_sign_word()),
-      sink_(std::move(sink)),
       encoder_(std::make_unique<BlockEncoder>(budget, schema.get_word_count(), list_output_columns(schema, has_sign),
                                               dictionary_bytes)),
-      frame_(budget, sizeof(FrameHeader) + BlockEncoder::get_max_list_size(schema.get_word_count())),
-      info_{.id = id} {}
+      frame_(budget, sizeof(FrameHeader) + BlockEncoder::get_max_list_size(schema.get_word_count())) {}
 
-PageStreamWriter::~PageStreamWriter() = default;
+PageFrameEncoder::~PageFrameEncoder() = default;
+
+void PageFrameEncoder::prefer_dictionaries() { encoder_->prefer_dictionaries(); }
+
+void PageFrameEncoder::encode_block(BlockView& block) {
+  summary_.row_count = block.get_row_count();
+  summary_.list_size = encoder_->encode_block(block, frame_.data() + sizeof(FrameHeader));
+  summary_.retraction_count = count_zero_words({block.get_words(sign_word_), block.get_row_count()});
+}
+
+void PageFrameEncoder::end_row_group() {
+  summary_.list_size += encoder_->end_row_group(frame_.data() + sizeof(FrameHeader) + summary_.list_size);
+}
+
+PageFrame PageFrameEncoder::take_frame() {
+  const MutableByteSpan bytes(frame_.data(), sizeof(FrameHeader) + summary_.list_size);
+  summary_.list_hash = hash_bytes(ByteSpan(bytes).last(summary_.list_size));
+  return {std::exchange(summary_, {}), bytes};
+}
+
+PageStreamWriter::PageStreamWriter(MemoryBudget& budget, SegmentId id, const Schema& schema, bool has_sign,
+                                   size_t dictionary_bytes, Sink sink)
+    : sink_(std::move(sink)), encoder_(budget, schema, has_sign, dictionary_bytes), info_{.id = id} {}
 
 size_t PageStreamWriter::get_memory_bytes(size_t word_count) {
   return BlockEncoder::kMinMemoryBytes + sizeof(FrameHeader) + BlockEncoder::get_max_list_size(word_count);
 }
 
 void PageStreamWriter::append_block(BlockView& block) {
-  const size_t row_count = block.get_row_count();
-  if (row_count == 0) return;
-  write_frame(row_count, encoder_->encode_block(block, frame_.data() + sizeof(FrameHeader)));
-  info_.retraction_count += count_zero_words({block.get_words(sign_word_), row_count});
+  if (block.get_row_count() == 0) return;
+  encoder_.encode_block(block);
+  write_frame(encoder_.take_frame());
 }
 
 SegmentInfo PageStreamWriter::finish_segment() {
-  write_frame(/*row_count=*/0, /*list_size=*/0);
+  write_frame(encoder_.take_frame());
   return info_;
 }
 
-void PageStreamWriter::write_frame(size_t row_count, size_t list_size) {
-  FrameHeader header{.row_count = static_cast<uint32_t>(row_count), .list_size = static_cast<uint32_t>(list_size)};
-  const ByteSpan frame(frame_.data(), sizeof(header) + list_size);
-  header.checksum = compute_checksum(info_.id, info_.record_count, header, frame.last(list_size));
-  std::memcpy(frame_.data(), &header, sizeof(header));
-  sink_(frame);
-  info_.size += frame.size();
-  info_.record_count += row_count;
+void PageStreamWriter::write_frame(const PageFrame& frame) {
+  std::ranges::copy(register_frame(frame.summary), frame.bytes.begin());
+  sink_(frame.bytes);
+}
+
+PageFrame::HeaderBytes PageStreamWriter::register_frame(const PageFrameSummary& summary) {
+  FrameHeader header{.row_count = summary.row_count, .list_size = summary.list_size};
+  header.checksum = compute_checksum(info_.id, info_.record_count, header, summary.list_hash);
+  info_.size += sizeof(header) + summary.list_size;
+  info_.record_count += summary.row_count;
+  info_.retraction_count += summary.retraction_count;
+  return std::bit_cast<PageFrame::HeaderBytes>(header);
 }
 
 uint64_t read_page_stream(SegmentId id, const ByteSource& source, PageConsumer& consumer) {
@@ -73,7 +95,8 @@ uint64_t read_page_stream(SegmentId id, const ByteSource& source, PageConsumer& 
     const MutableByteSpan buffer = consumer.start_page_list();
     const MutableByteSpan list = buffer.first(header.list_size <= buffer.size() ? header.list_size : 0);
     source(list);
-    if (header.list_size != list.size() || header.checksum != compute_checksum(id, record_count, header, list)) {
+    if (header.list_size != list.size() ||
+        header.checksum != compute_checksum(id, record_count, header, hash_bytes(list))) {
       throw_error(ErrorCode::kCorrupt, "part {:016x} is corrupt after {} records", id, record_count);
     }
     if (header.row_count == 0) return record_count;

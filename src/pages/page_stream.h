@@ -16,24 +16,61 @@ inline constexpr uint64_t kPageStreamMagic = 0x4750544543524554;  // "TERCETPG"
 // be lost in an export to another format.
 bool is_page_stream_supported(const Schema& schema);
 
+// What a frame's header needs besides the frame's position in its stream.
+struct PageFrameSummary {
+  uint32_t row_count = 0;
+  uint32_t retraction_count = 0;
+  uint32_t list_size = 0;
+  uint64_t list_hash = 0;
+};
+
+struct PageFrame {
+  using HeaderBytes = std::array<uint8_t, 24>;
+
+  PageFrameSummary summary;
+  MutableByteSpan bytes;  // Room for the header, and then the page list.
+};
+
+// Encodes one frame at a time.
+class PageFrameEncoder {
+ public:
+  PageFrameEncoder(MemoryBudget& budget, const Schema& schema, bool has_sign, size_t dictionary_bytes);
+  ~PageFrameEncoder();
+
+  // See BlockEncoder.
+  void prefer_dictionaries();
+  // Replaces the frame. `block` is not empty.
+  void encode_block(BlockView& block);
+  // Makes the frame, which has not been taken, the last of its row group.
+  void end_row_group();
+  // The result is valid until the next encode_block. A second call returns a frame without rows.
+  PageFrame take_frame();
+
+ private:
+  size_t sign_word_;
+  std::unique_ptr<BlockEncoder> encoder_;
+  Array<uint8_t> frame_;
+  PageFrameSummary summary_;
+};
+
 class PageStreamWriter final : public SegmentEncoder {
  public:
   PageStreamWriter(MemoryBudget& budget, SegmentId id, const Schema& schema, bool has_sign, size_t dictionary_bytes,
                    Sink sink);
-  ~PageStreamWriter() override;
   // Excludes `dictionary_bytes`.
   static size_t get_memory_bytes(size_t word_count);
 
   void append_block(BlockView& block) override;
   SegmentInfo finish_segment() override;
 
- private:
-  void write_frame(size_t row_count, size_t list_size);
+  // These two also take whole row groups of other encoders.
+  void write_frame(const PageFrame& frame);
+  // Returns the header of the stream's next frame, which the caller writes.
+  PageFrame::HeaderBytes register_frame(const PageFrameSummary& summary);
 
-  size_t sign_word_;
+ private:
   Sink sink_;
-  std::unique_ptr<BlockEncoder> encoder_;
-  Array<uint8_t> frame_;
+  PageFrameEncoder encoder_;
   SegmentInfo info_;
 };
 

@@ -1,5 +1,5 @@
 // Linear probing without a branch that depends on the data: all open rows take one step before any takes the next.
-// journal/parquet-dictionaries.md has the measurements.
+// journal/design/parquet-dictionaries.md has the measurements.
 #include "pages/value_dictionary.h"
 
 #include <cstring>
@@ -83,7 +83,7 @@ struct RowIndexer {
     return true;
   }
 
-  // These two write the first probes of the rows whose index they have not found, and return their number.
+  // The index_* methods write the first probes of the rows whose index they have not found, and return their number.
   HWY_INLINE size_t index_small_values(size_t row_count, Probes& probes) const {
     const ValueDictionary::Slot* const slots = table.slots + table.slot_count;
     for (size_t row = 0; row < row_count; row += kLaneCount) {

@@ -1,5 +1,5 @@
 // Writes Zstandard frames (RFC 8878) whose matches all have one distance. With fixed entropy tables that takes a
-// fraction of the time of libzstd; see journal/parquet-export.md.
+// fraction of the time of libzstd; see journal/design/parquet-export.md.
 #pragma once
 
 #include <array>

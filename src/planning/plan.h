@@ -113,7 +113,19 @@ struct RoundSpec {
   std::optional<Partition> first_partition;
   // Computes its jobs' latest round again, because a summary that it read was lost. Like a window, it is not charged.
   bool is_repetition = false;
+  // If set, returns a report without the fields that may differ between two computations of the same parts.
+  Bytes (*normalize_report)(ByteSpan report) = nullptr;
+  // Set by a PartRecoveryFunction, in ascending order: task i writes part `recovered_parts[i]` of each output. The
+  // stage continues its jobs' latest round, and all its traffic is charged as a retry.
+  std::vector<uint32_t> recovered_parts;
 };
+
+// The ascending indexes of the exported parts whose files are lost, by job.
+using LostParts = std::map<JobIndex, std::vector<uint32_t>>;
+
+class PlanContext;
+// Starts rounds that compute any of the lost parts again. The original stages compute the others.
+using PartRecoveryFunction = std::function<void(PlanContext&, const LostParts&)>;
 
 class ReuseContext;
 struct DiskDemand;
@@ -134,6 +146,10 @@ class PlanContext {
   virtual void release_stage(StageId stage) = 0;
   // Returns when the rounds that read the released `stage` have delivered their parts, so that its chunks are deleted.
   virtual void wait_for_release(StageId stage) = 0;
+  // After the plan has returned, `function` gets the lost parts of a repair, and of jobs whose parts read several
+  // scans.
+  // With `publishes_together`, no job without a deadline is published earlier, so that one recovery serves them all.
+  virtual void set_part_recovery(PartRecoveryFunction /*function*/, bool /*publishes_together*/) {}
   // For a plan of incremental jobs.
   virtual ReuseContext& get_reuse_context() { throw Error(ErrorCode::kInternal, "this plan context keeps no work"); }
 
@@ -149,7 +165,7 @@ class PlanContext {
   virtual void finish_job_with_parts(JobIndex job, Json result, StageId round,
                                      std::vector<RankOffsets> rank_offsets) = 0;
   virtual void fail_job(JobIndex job, std::string message) = 0;
-  // These two are for a job whose size has been measured, before its shuffle.
+  // refuse_job and reserve_disk_space are for a job whose size has been measured, before its shuffle.
   virtual void refuse_job(JobIndex job, std::string message) { fail_job(job, std::move(message)); }
   // Books `demand` in the leader's disk space ledger, which refuses the job if it does not fit beside other plans'
   // output.
@@ -205,7 +221,7 @@ struct PlanningResult {
 std::string describe_round_refusal(const JobSpec& job, uint32_t planned_rounds);
 
 // Each family plans all its jobs on one dataset, and names its task functions. Plans copy what they need.
-// The families: sort; statistics (f2, distinct, heavy_hitters); order (ranks, percentiles); components.
+// jobs/job_kinds.cpp lists the families and their kinds. The grouping and top families have their own headers.
 PlanningResult plan_sort_jobs(std::span<const JobSpec> jobs, const DatasetProfile&, const ClusterProfile&);
 PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const DatasetProfile&, const ClusterProfile&);
 PlanningResult plan_order_jobs(std::span<const JobSpec> jobs, const DatasetProfile&, const ClusterProfile&);

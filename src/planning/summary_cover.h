@@ -1,4 +1,4 @@
-// Divides the records of a job among kept summaries and slices to scan. journal/summaries.md explains the rules.
+// Divides the records of a job among kept summaries and slices to scan. journal/design/summaries.md explains the rules.
 #pragma once
 
 #include "planning/job_fingerprint.h"

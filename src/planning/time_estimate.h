@@ -1,4 +1,4 @@
-// The expected work of a batch, and the time that each resource needs for it. See journal/time-estimate.md.
+// The expected work of a batch, and the time that each resource needs for it. See journal/design/time-estimate.md.
 #pragma once
 
 #include "planning/hardware_cost.h"

@@ -1,4 +1,4 @@
-// The messages between an exporting client and the leader. They travel as JSON, as docs/openapi.json describes.
+// The JSON messages between an exporting client and the leader, which docs/reference/openapi.json describes.
 #pragma once
 
 #include <map>
@@ -60,7 +60,15 @@ struct PartListing {
   uint32_t report_digest = 0;               // In kPublishing: compute_report_digest of the verified parts.
   std::string relay_address;                // Serves RelayPartRequest.
   std::optional<ReuseRules> reuse;          // Of an incremental sort, together with `layout`.
+  bool has_retained_input = true;  // Whether a lost part needs no further scan until the last one is acknowledged.
 };
+
+// A repair scans the input again, so a machine that may be restarting gets about as long as that would take: this share
+// of the export's duration.
+inline constexpr double kMachineAbsenceShare = 0.05;
+inline constexpr double kMinMachineAbsenceSeconds = 15;
+// The jobs of a plan that are about to report lost parts get this share of the batch's time to join a recovery's scan.
+inline constexpr double kLossReportWaitShare = 0.02;
 
 struct PartReference {
   std::string job_id;

@@ -36,7 +36,7 @@ struct WorkerDescription {
   uint32_t machine_core_count = 0;
   uint64_t machine_memory_bytes = 0;
   std::string rack;     // Empty if the cluster declares no racks.
-  std::string release;  // These two are from its ProgramVersion.
+  std::string release;  // From its ProgramVersion, like `feature_version`.
   uint32_t feature_version = 0;
 };
 

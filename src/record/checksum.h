@@ -15,7 +15,7 @@ uint64_t compute_multiset_checksum(BlockView& block, size_t word_count);
 uint64_t compute_ingest_checksum(BlockView& block, size_t word_count);
 // Likewise, but the hash is SipHash-2-4, so records with a given checksum cannot be constructed without `key`.
 uint64_t compute_keyed_checksum(BlockView& block, size_t word_count, const ChecksumKey& key);
-// These three return the checksum of each row.
+// The list_*_checksums functions return the checksum of each row.
 std::vector<uint64_t> list_multiset_checksums(BlockView& block, size_t word_count);
 std::vector<uint64_t> list_ingest_checksums(BlockView& block, size_t word_count);
 std::vector<uint64_t> list_keyed_checksums(BlockView& block, size_t word_count, const ChecksumKey& key);

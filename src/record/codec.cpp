@@ -1,4 +1,5 @@
-// An encoded array is a tree of forms; docs/formats.md has the layout and journal/word-codec.md the measurements.
+// An encoded array is a tree of forms; docs/internals/formats.md has the layout and journal/design/word-codec.md the
+// measurements.
 #include "record/codec.h"
 
 #include <boost/container/static_vector.hpp>
@@ -132,7 +133,7 @@ uint8_t* encode_packed(const Word* values, size_t count, WordBounds bounds, uint
   return pack_values(values, count, bounds.minimum, width, output);
 }
 
-// In the next three functions, `values` may equal `scratch`.
+// In collapse_runs, compute_deltas and encode_patched, `values` may equal `scratch`.
 
 // Returns the number of runs, and stores their values in `scratch`.
 size_t collapse_runs(const Word* values, size_t count, Word* scratch, uint8_t* bitmap) {
@@ -339,8 +340,9 @@ HWY_INLINE WordVector expand_over(WordVector others, uint8_t bits, const Word* v
 #endif
 }
 
-// Fills the lanes in order: those of set `bits` from `set_values`, and the others from `clear_values`.
-HWY_INLINE WordVector merge_lanes(const Word* clear_values, uint8_t bits, const Word* set_values) {
+// Fills the lanes in order: those of set `bits` from `set_values`, and the others from `clear_values`. It may read
+// one word before `clear_values` for each set bit.
+HWY_INLINE WordVector merge_lanes(const Word* clear_values, size_t bits, const Word* set_values) {
 #if HWY_TARGET <= HWY_AVX3
   // One permutation is faster than two expansions.
   static constexpr auto kIndexes = [] {
@@ -354,6 +356,25 @@ HWY_INLINE WordVector merge_lanes(const Word* clear_values, uint8_t bits, const 
   const WordVector indexes = hn::PromoteTo(kWordTag, hn::LoadU(hn::Rebind<uint8_t, WordTag>(), kIndexes[bits].data()));
   return hn::TwoTablesLookupLanes(kWordTag, hn::LoadU(kWordTag, clear_values), hn::LoadU(kWordTag, set_values),
                                   hn::IndicesFromVec(kWordTag, indexes));
+#elif HWY_TARGET == HWY_AVX2
+  // The set values take the first lanes of one vector and the clear ones the rest, so one permutation suffices.
+  alignas(32) static constexpr auto kControls = [] {
+    std::array<std::array<Word, 4>, 16> table{};
+    for (size_t mask = 0; mask < table.size(); ++mask) {
+      const Word set_count = std::popcount(mask);
+      std::array<Word, 2> next_lanes{set_count, 0};
+      for (size_t lane = 0; lane < 4; ++lane) {
+        const Word half = 2 * next_lanes[mask >> lane & 1]++;
+        table[mask][lane] = Word{lane < set_count} << 63 | (half + 1) << 32 | half;
+      }
+    }
+    return table;
+  }();
+  const __m256i control = hn::Load(kWordTag, kControls[bits].data()).raw;
+  const __m256d values =
+      _mm256_blendv_pd(_mm256_castsi256_pd(hn::LoadU(kWordTag, clear_values - std::popcount(bits)).raw),
+                       _mm256_castsi256_pd(hn::LoadU(kWordTag, set_values).raw), _mm256_castsi256_pd(control));
+  return {_mm256_permutevar8x32_epi32(_mm256_castpd_si256(values), control)};
 #else
   return expand_over(expand_over(hn::Zero(kWordTag), bits ^ ((1 << kLaneCount) - 1), clear_values), bits, set_values);
 #endif
@@ -394,7 +415,7 @@ HWY_NOINLINE void decode_patched(ByteSpan& input, const uint8_t* bitmap, size_t 
 
 void decode_array(ByteSpan& input, size_t count, Form max_form, Word* output, size_t depth = 0);
 
-// These two decode the second child of a form whose first is in `output`.
+// finish_split and finish_dictionary decode the second child of a form whose first is in `output`.
 HWY_NOINLINE void finish_split(ByteSpan& input, Form max_form, const uint8_t* bitmap, size_t set_count, size_t count,
                                Word* output) {
   alignas(64) Scratch values;

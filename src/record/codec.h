@@ -11,7 +11,7 @@ constexpr size_t get_max_encoded_size(size_t count) { return count * sizeof(Word
 // Encodes at most kMaxBlockRowCount words in the smallest of a few cheap forms. Returns the size written.
 // Uses 66 KiB of stack.
 size_t encode_words(std::span<const Word> words, uint8_t* output);
-// The same, and sets `bounds` to compute_bounds(words) at no extra cost.
+// Also sets `bounds` to compute_bounds(words), at no extra cost.
 size_t encode_words(std::span<const Word> words, uint8_t* output, WordBounds& bounds);
 
 // Decodes `count` words from the start of `input` and returns the size consumed. May read up to

@@ -11,7 +11,7 @@ namespace tercet::codec {
 enum Form : uint8_t { kPacked, kPatched, kDelta, kRepeat, kSplit, kDictionary };
 inline constexpr size_t kMaxFormDepth = 8;
 
-// These two return the end of their output.
+// write_header and write_packed_array return the end of their output.
 inline uint8_t* write_header(Form form, Word base, uint8_t* output) {
   const size_t base_size = (std::bit_width(base) + 7) / 8;
   *output = static_cast<uint8_t>(form | base_size << 4);
@@ -20,7 +20,7 @@ inline uint8_t* write_header(Form form, Word base, uint8_t* output) {
 }
 uint8_t* write_packed_array(std::span<const Word> values, uint8_t* output);
 
-// In these three, `values` is not empty and may start at `output`. Outputs are padded.
+// In the functions of this block, `values` is not empty and may start at `output`. Outputs are padded.
 // Writes the bitmap of kRepeat and the value of each run, and returns their number.
 size_t find_runs(std::span<const Word> values, Word* output, uint8_t* bitmap);
 // Writes the differences of kDelta.

@@ -1,5 +1,5 @@
 // Encodes arrays for decode_words in fewer bytes than encode_words does, and in several times its time. That pays for
-// stored records, which are written once and read every night. See journal/compact-encoding.md.
+// stored records, which are written once and read every night. See journal/design/compact-encoding.md.
 #pragma once
 
 #include "record/codec.h"

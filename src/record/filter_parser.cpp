@@ -1,4 +1,4 @@
-// A recursive-descent parser for `where`. docs/filters.md has the grammar.
+// A recursive-descent parser for `where`. docs/reference/filters.md has the grammar.
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <ranges>

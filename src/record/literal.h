@@ -53,7 +53,7 @@ Boundary compute_successor(std::vector<Word> value);
 // Throws kInvalidInput if `text` is not a literal of that type.
 ValueRange locate_literal(ColumnType type, std::string_view text);
 
-// The same for the name of a protocol, a hexadecimal number, or an IPv4 address as `exporter_id`. Returns nullopt for
+// Like locate_literal, for a protocol name, a hexadecimal number or an IPv4 `exporter_id`. Returns nullopt for
 // any other `text`.
 std::optional<ValueRange> try_locate_code(const Column& column, std::string_view text);
 

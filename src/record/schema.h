@@ -63,7 +63,7 @@ struct Column {
 inline constexpr size_t kMaxValueBytes = 1024;  // The limit on N.
 // The limit on a record's values, each rounded up to whole words.
 inline constexpr size_t kMaxRecordBytes = 4 * kKiB;
-// The same with the lengths of its strings.
+// kMaxRecordBytes with the lengths of its strings.
 inline constexpr size_t kMaxRecordBytesWithLengths = 5 * kKiB;
 // Includes the sign, and the rank that a sort may add.
 inline constexpr size_t kMaxRecordWordCount = kMaxRecordBytesWithLengths / sizeof(Word) + 2;

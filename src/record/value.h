@@ -35,17 +35,17 @@ void append_value_bytes(ColumnType type, std::span<const Word> words, std::strin
 // offset) or Unix milliseconds, an address, hexadecimal digits for bytes(N), or UTF-8. Throws kInvalidInput naming the
 // text and type.
 void parse_value(ColumnType type, std::string_view text, std::span<Word> words);
-// The same for words that are `stride` apart, returning false instead of throwing.
+// Like parse_value, for words that are `stride` apart, returning false instead of throwing.
 bool try_parse_value(ColumnType type, std::string_view text, Word* words, size_t stride = 1);
-// The same for a JSON number or string.
+// Like parse_value, for a JSON number or string.
 void parse_json_value(ColumnType type, const Json& value, std::span<Word> words);
 // Returns the accepted values for an error message, such as "an integer from 0 to 255".
 std::string describe_type_values(ColumnType type);
 
 // Appends the text that parse_value accepts.
 void append_value_text(ColumnType type, std::span<const Word> words, std::string& output);
-// The same for a kind other than bytes and string. `output` has room for kMaxScalarTextSize characters. Returns the
-// end.
+// Like append_value_text, for a kind other than bytes and string. `output` has room for kMaxScalarTextSize characters.
+// Returns the end.
 inline constexpr size_t kMaxScalarTextSize = 40;
 char* write_scalar_text(TypeKind kind, const Word* words, char* output);
 // Returns a JSON number for integers and finite f64 values, and otherwise the value's text.

@@ -50,7 +50,7 @@ class AccessControl {
     bool is_confirmed() const { return confirmation_time && Clock::now() - *confirmation_time < kConfirmationLifetime; }
   };
 
-  // These two need `mutex_`. The first asks the leader in the background if its last answer is not recent.
+  // Like get_capability_age, needs `mutex_`. Asks the leader in the background if its last answer is not recent.
   TokenState& refresh_token_state(const Caller& caller);
   Duration get_capability_age(const Capability& capability) const;
   void request_token_state(const Caller& caller);

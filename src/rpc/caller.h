@@ -1,4 +1,4 @@
-// Who sent a request. docs/security.md describes the roles.
+// Who sent a request. docs/reference/security.md describes the roles.
 #pragma once
 
 #include <cstdint>

@@ -24,7 +24,7 @@ class EventLoop;
 class LoopHandle {
  public:
   void post_function(std::move_only_function<void()> function);
-  // The same, except that `function` runs at once if this is the loop's thread.
+  // Like post_function, except that `function` runs at once if this is the loop's thread.
   void dispatch_function(std::move_only_function<void()> function);
 
  private:

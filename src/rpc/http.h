@@ -55,10 +55,10 @@ class HttpServer {
   // Thread-safe. `pattern` is a path with placeholders, such as "/v1/jobs/{job_id}".
   void add_route(std::string_view method, std::string_view pattern,
                  std::function<HttpResponse(const HttpRequest&)> handler);
-  // The same for a handler that takes the parsed body (null if empty) and returns JSON.
+  // Like add_route, for a handler that takes the parsed body (null if empty) and returns JSON.
   void add_json_route(std::string_view method, std::string_view pattern,
                       std::function<Json(const HttpRequest&, const Json& body)> handler);
-  // The same for a handler that returns JSON text.
+  // Like add_json_route, for a handler that returns JSON text.
   void add_json_text_route(std::string_view method, std::string_view pattern,
                            std::function<std::string(const HttpRequest&, const Json& body)> handler);
   void set_unknown_route_code(ErrorCode code);

@@ -108,7 +108,7 @@ struct HttpServer::State {
       Parser parser;
       parser.header_limit(kMaxHeaderBytes);
       parser.body_limit(max_body_bytes);
-      // With GCC 15, joining these three by || keeps a failed connection open.
+      // With GCC 15, joining these conditions by || keeps a failed connection open.
       if (!co_await read_message(connection, parser, input)) co_return;
       const std::optional<Caller> caller = identify_caller(parser.get());
       if (!co_await authenticate_request(connection, parser.get(), caller.has_value())) co_return;

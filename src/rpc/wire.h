@@ -1,4 +1,4 @@
-// The frames of the RPC protocol, which docs/protocol.md specifies. Integers are little-endian.
+// The frames of the RPC protocol, which docs/internals/protocol.md specifies. Integers are little-endian.
 #pragma once
 
 #include <algorithm>

@@ -1,6 +1,9 @@
 #include "simulation/model_plan.h"
 
+#include <ranges>
+
 #include "base/message.h"
+#include "protocol/export_protocol.h"
 #include "simulation/model_task.h"
 
 namespace tercet::simulation {
@@ -22,10 +25,28 @@ StageDefinition define_stage(StageId id, const StageModel& model, double record_
           .task_parameters = std::vector<Bytes>(model.task_count)};
 }
 
+JobIndex get_job(const StageModel& round, size_t step_index) { return round.first_job.value_or(step_index); }
+
 }  // namespace
 
-ModelPlan::ModelPlan(const PlanModel& model, PlanDefinition definition)
-    : model_(model), definition_(std::move(definition)) {
+ModelPlan::ModelPlan(const PlanModel& model, PlanDefinition definition, const ModelPlan* repaired_plan)
+    : model_(model),
+      definition_(std::move(definition)),
+      is_repair_(repaired_plan != nullptr),
+      steps_(std::from_range, model.steps) {
+  for (size_t index = 0; index < steps_.size() && !is_repair_; ++index) {
+    for (const StageModel& round : steps_[index].rounds) {
+      if (round.output_bytes == 0) continue;
+      JobRecord& job = jobs_.try_emplace(get_job(round, index), JobRecord{.last_step_index = index}).first->second;
+      job.files.add_parts(round.task_count);
+      job.defers_lost_parts |= std::exchange(job.last_step_index, index) != index && model.plan_recovery;
+      job.defers_lost_parts |= model.publishes_together;
+    }
+  }
+  if (repaired_plan != nullptr) {
+    for (const auto& [index, job] : repaired_plan->jobs_)
+      jobs_[index] = {job.files, job.last_step_index, model.plan_recovery != nullptr, !job.needs_repair};
+  }
   for (const GroupInfo& group : definition_.snapshot->groups) record_count_ += static_cast<double>(group.record_count);
 }
 
@@ -36,55 +57,124 @@ void ModelPlan::attach_leader(TaskGraph& graph) {
 }
 
 void ModelPlan::add_step(TaskGraph& graph, size_t step_index) {
-  const StepModel& step = model_.steps[step_index];
+  const StepModel& step = steps_[step_index];
   const StageId scan_id = scan_ids_[step_index];
   graph.add_stage(get_id(), define_stage(scan_id, step.scan, record_count_, step.rounds));
   StageId id = scan_id;
   for (const StageModel& round : step.rounds) {
     StageDefinition definition = define_stage(++id, round, record_count_);
     definition.inputs = {scan_id};
-    definition.has_stored_reports = step_index < closed_step_count_;
+    definition.is_repair = (is_repair_ && round.output_bytes > 0) || !round.recovered_parts.empty();
+    definition.has_stored_reports = step_index < closed_step_count_ || definition.is_repair;
     if (round.output_bytes > 0) {
       definition.spare_round_count = 1;  // As under the default round budget.
-      definition.first_partition = Partition{.job = id};
+      if (round.recovered_parts.empty()) definition.first_partition = Partition{.job = id};
       const auto part_bytes = static_cast<uint64_t>(round.output_bytes / round.task_count);
       definition.parts = {{.expected_bytes = round.expected_part_bytes > 0 ? round.expected_part_bytes : part_bytes}};
     }
     graph.add_stage(get_id(), std::move(definition));
-    for (const auto& [task_index, worker] : rounds_.try_emplace(id, step_index, &round).first->second.exported_parts) {
-      graph.acknowledge_part(graph.get_stage(get_id(), id), {0, task_index});
+    const JobIndex job = rounds_.try_emplace(id, step_index, &round, get_job(round, step_index)).first->second.job;
+    for (uint32_t index = 0; round.output_bytes > 0 && index < round.task_count; ++index) {
+      if (jobs_.at(job).files.has_file(round.get_part(index)))
+        graph.acknowledge_part(graph.get_stage(get_id(), id), {0, index});
     }
   }
   graph.release_stage(graph.get_stage(get_id(), scan_id));
 }
 
-void ModelPlan::apply_exports(TaskGraph& graph) {
+void ModelPlan::apply_exports(TaskGraph& graph, const DownSeconds& down_seconds) {
   for (const auto& [attempt, worker] : std::exchange(new_exports_, {})) {
-    RoundRecord& round = rounds_.at(attempt.stage);
-    if (round.exported_parts.try_emplace(attempt.units[0], worker).second)
-      exported_bytes_[worker] += round.model->output_bytes / round.model->task_count;
+    const RoundRecord& round = rounds_.at(attempt.stage);
+    JobRecord& job = jobs_.at(round.job);
     graph.acknowledge_part(graph.get_stage(get_id(), attempt.stage), {0, attempt.units[0]});
+    if (!job.files.try_record_file(round.model->get_part(attempt.units[0]), worker)) continue;
+    exported_bytes_[worker] += round.model->output_bytes / round.model->task_count;
+    // The client reports lost parts with its last acknowledgement, while the shuffle still exists.
+    if (job.files.has_all_files() && !job.defers_lost_parts)
+      recompute_parts(graph, round.job, job.files.verify_files(down_seconds));
   }
-  // The parts of a published job are left to plan_repair.
-  for (const WorkerId machine : std::exchange(lost_machines_, {})) {
-    for (auto& [id, round] : rounds_) {
-      if (round.step_index < delivered_step_count_) continue;
-      std::erase_if(round.exported_parts, [&](const auto& part) {
-        if (part.second == machine) graph.invalidate_part(graph.get_stage(get_id(), id), {0, part.first}, 0);
-        return part.second == machine;
-      });
+}
+
+void ModelPlan::recompute_parts(TaskGraph& graph, JobIndex job, std::span<const uint32_t> parts) const {
+  std::set remaining_parts(std::from_range, parts);
+  for (const auto& [id, round] : rounds_ | std::views::reverse) {
+    if (round.job != job || round.model->output_bytes == 0) continue;
+    for (uint32_t index = 0; index < round.model->task_count; ++index) {
+      if (remaining_parts.erase(round.model->get_part(index)) > 0)
+        graph.invalidate_part(graph.get_stage(get_id(), id), {0, index}, 0);
     }
   }
+}
+
+void ModelPlan::acknowledge_returned_parts(TaskGraph& graph, JobIndex job, const DownSeconds& down_seconds) {
+  const std::set parts(std::from_range, jobs_.at(job).files.restore_returned_files(down_seconds));
+  if (parts.empty()) return;
+  if (const auto lost = lost_parts_.find(job); lost != lost_parts_.end()) {
+    std::erase_if(lost->second, [&](uint32_t part) { return parts.contains(part); });
+    if (lost->second.empty()) lost_parts_.erase(lost);
+  }
+  for (const auto& [id, round] : rounds_) {
+    if (round.job != job || round.model->output_bytes == 0) continue;
+    for (uint32_t index = 0; index < round.model->task_count; ++index) {
+      if (parts.contains(round.model->get_part(index)))
+        graph.acknowledge_part(graph.get_stage(get_id(), id), {0, index});
+    }
+  }
+}
+
+void ModelPlan::publish_jobs(TaskGraph& graph, const DownSeconds& down_seconds, SimulationResult& result) {
+  if (model_.publishes_together && closed_step_count_ < model_.steps.size()) return;
+  for (auto& [index, job] : jobs_) {
+    if (job.defers_lost_parts && !job.is_published) acknowledge_returned_parts(graph, index, down_seconds);
+    const auto is_unsettled = [&](const auto& round) {
+      return round.second.job == index && !graph.get_stage(get_id(), round.first).is_settled();
+    };
+    if (job.is_published || job.last_step_index >= closed_step_count_ || lost_parts_.contains(index) ||
+        std::ranges::any_of(rounds_, is_unsettled))
+      continue;
+    std::vector<uint32_t> parts = job.files.verify_files(down_seconds);
+    job.is_published = parts.empty();
+    result.timeline.push_back(format_text("{:8.1f} s  plan {} job {}: {}", result.seconds, get_id(), index,
+                                          job.is_published ? "published" : format_text("{} parts lost", parts.size())));
+    if (job.defers_lost_parts && !parts.empty()) {
+      lost_parts_[index] = std::move(parts);
+    } else {
+      recompute_parts(graph, index, parts);
+    }
+  }
+}
+
+void ModelPlan::recover_lost_parts(TaskGraph& graph, SimulationResult& result) {
+  if (lost_parts_.empty() || closed_step_count_ < model_.steps.size()) return;
+  loss_report_seconds_ = std::min(loss_report_seconds_, result.seconds);
+  const auto has_reported = [&](const auto& job) { return job.second.is_published || lost_parts_.contains(job.first); };
+  if (!std::ranges::all_of(jobs_, has_reported) && result.seconds < (1 + kLossReportWaitShare) * loss_report_seconds_)
+    return;
+  loss_report_seconds_ = kForever;
+  for (StepModel& step : model_.plan_recovery(lost_parts_)) {
+    steps_.push_back(std::move(step));
+    start_step(graph, result);
+  }
+  for (const auto& [job, parts] : std::exchange(lost_parts_, {})) recompute_parts(graph, job, parts);
+}
+
+std::optional<bool> ModelPlan::check_for_loss(const DownSeconds& down_seconds, double timeout_seconds) {
+  for (JobRecord& job : jobs_ | std::views::values) {
+    const std::optional<bool> has_loss = job.files.check_for_loss(down_seconds, timeout_seconds);
+    if (!has_loss) return std::nullopt;
+    job.needs_repair = *has_loss;
+  }
+  return std::ranges::any_of(jobs_ | std::views::values, &JobRecord::needs_repair);
 }
 
 // A scan's output counts in full from its end, unless it fits its buffer. Its units are taken to be equally large.
 void ModelPlan::add_file_sizes(const TaskGraph& graph, std::span<double> sizes) const {
   for (const auto& [worker, size] : exported_bytes_) sizes[worker] += size;
-  for (size_t index = delivered_step_count_; index < scan_ids_.size(); ++index) {
-    const StepModel& step = model_.steps[index];
+  for (size_t index = delivered_step_count_; index < scan_ids_.size() && !is_finished_; ++index) {
+    const StepModel& step = steps_[index];
     StageId id = scan_ids_[index];
     const UnitTable& units = graph.get_stage(get_id(), id).get_units();
-    double unit_bytes = 0;  // A repair's scan omits the partitions that no task reads.
+    double unit_bytes = 0;
     for (const StageModel& round : step.rounds)
       unit_bytes += round.input_bytes / static_cast<double>(units.get_unit_count());
     for (const auto& [attempt_id, output] : units.get_outputs()) {
@@ -108,59 +198,28 @@ bool ModelPlan::check_rounds(const TaskGraph& graph, size_t step_index, bool (St
 }
 
 bool ModelPlan::can_start_next_step() const {
-  if (scan_ids_.size() == model_.steps.size()) return false;
-  const StepModel& step = model_.steps[scan_ids_.size()];
+  if (scan_ids_.size() == steps_.size()) return false;
+  const StepModel& step = steps_[scan_ids_.size()];
   return scan_ids_.size() <= closed_step_count_ + step.overlapped_step_count &&
          delivered_step_count_ >= step.required_delivered_step_count;
 }
 
-// Like `batch repair`, it repeats the samples and the whole scans, but only the tasks of the lost parts.
-PlanModel ModelPlan::plan_repair(const std::set<WorkerId>& lost_machines) const {
-  PlanModel repair{.batch_id = "repair", .dataset_index = model_.dataset_index, .scratch_share = model_.scratch_share};
-  std::vector<size_t> repeated_step_counts = {0};  // Among the first 0, 1, ... steps.
-  bool has_lost_part = false;
-  for (size_t index = 0; index < model_.steps.size(); ++index) {
-    StepModel step = model_.steps[index];
-    StageId id = scan_ids_.at(index);
-    for (StageModel& round : step.rounds) {
-      const auto lost_count = std::ranges::count_if(
-          rounds_.at(++id).exported_parts, [&](const auto& part) { return lost_machines.contains(part.second); });
-      if (round.output_bytes == 0) continue;
-      has_lost_part |= lost_count > 0;
-      const double lost_share = static_cast<double>(lost_count) / std::exchange(round.task_count, lost_count);
-      round.cpu_seconds *= lost_share;
-      round.input_bytes *= lost_share;
-      round.output_bytes *= lost_share;
-    }
-    std::erase_if(step.rounds, [](const StageModel& round) { return round.task_count == 0; });
-    step.required_delivered_step_count = repeated_step_counts.at(step.required_delivered_step_count);
-    if (!step.rounds.empty()) repair.steps.push_back(std::move(step));
-    repeated_step_counts.push_back(repair.steps.size());
-  }
-  if (!has_lost_part) repair.steps.clear();
-  return repair;
+void ModelPlan::start_step(TaskGraph& graph, SimulationResult& result) {
+  if (steps_[scan_ids_.size()].rounds[0].output_bytes > 0)
+    result.sample_seconds = std::min(result.sample_seconds, result.seconds);
+  scan_ids_.push_back(scan_ids_.size() + rounds_.size());
+  add_step(graph, scan_ids_.size() - 1);
 }
 
-void ModelPlan::advance_plan(TaskGraph& graph, SimulationResult& result) {
-  apply_exports(graph);
-  for (const auto& [id, round] : rounds_) {
-    if (const auto& failure = graph.get_stage(get_id(), id).get_retry_policy().get_failure()) {
-      result.failure = failure->message;
-    }
-  }
-  const double elapsed_seconds = result.seconds - std::exchange(advance_seconds_, result.seconds);
-  if (closed_step_count_ < scanned_step_count_ && model_.steps[closed_step_count_].rounds[0].output_bytes > 0 &&
-      !check_rounds(graph, closed_step_count_, &Stage::has_all_inputs)) {
-    result.recovery_wait_seconds += elapsed_seconds;
-  }
+bool ModelPlan::advance_steps(TaskGraph& graph, SimulationResult& result) {
   const auto record_event = [&](size_t& step_count, std::string_view event) {
     result.timeline.push_back(
         format_text("{:8.1f} s  plan {} step {}: {}", result.seconds, get_id(), step_count, event));
     ++step_count;
   };
-  if (scanned_step_count_ < scan_ids_.size() &&
-      (scanned_step_count_ < closed_step_count_ ||
-       graph.get_stage(get_id(), scan_ids_[scanned_step_count_]).has_completed())) {
+  while (scanned_step_count_ < scan_ids_.size() &&
+         (scanned_step_count_ < closed_step_count_ ||
+          graph.get_stage(get_id(), scan_ids_[scanned_step_count_]).has_completed())) {
     record_event(scanned_step_count_, "scanned");
   }
   while (closed_step_count_ < scan_ids_.size() && check_rounds(graph, closed_step_count_, &Stage::has_all_reports)) {
@@ -169,15 +228,31 @@ void ModelPlan::advance_plan(TaskGraph& graph, SimulationResult& result) {
   while (delivered_step_count_ < closed_step_count_ && check_rounds(graph, delivered_step_count_, &Stage::is_settled)) {
     record_event(delivered_step_count_, "finished");
   }
-  while (can_start_next_step()) {
-    if (model_.steps[scan_ids_.size()].rounds[0].output_bytes > 0) {
-      result.sample_seconds = std::min(result.sample_seconds, result.seconds);
+  const size_t started_step_count = scan_ids_.size();
+  while (can_start_next_step()) start_step(graph, result);
+  return scan_ids_.size() > started_step_count;
+}
+
+void ModelPlan::advance_plan(TaskGraph& graph, const DownSeconds& down_seconds, SimulationResult& result) {
+  apply_exports(graph, down_seconds);
+  for (const auto& [id, round] : rounds_) {
+    if (const auto& failure = graph.get_stage(get_id(), id).get_retry_policy().get_failure()) {
+      result.failure = failure->message;
     }
-    scan_ids_.push_back(scan_ids_.size() + rounds_.size());
-    add_step(graph, scan_ids_.size() - 1);
   }
-  if (closed_step_count_ == model_.steps.size()) graph.close_plan(get_id());
-  if (!is_finished()) return;
+  const double elapsed_seconds = result.seconds - std::exchange(advance_seconds_, result.seconds);
+  if (closed_step_count_ < scanned_step_count_ && steps_[closed_step_count_].rounds[0].output_bytes > 0 &&
+      !check_rounds(graph, closed_step_count_, &Stage::has_all_inputs)) {
+    result.recovery_wait_seconds += elapsed_seconds;
+  }
+  // A repair's steps with parts finish at once.
+  for (bool has_advanced = true; has_advanced;) has_advanced = advance_steps(graph, result);
+  if (closed_step_count_ == steps_.size()) graph.close_plan(get_id());
+  publish_jobs(graph, down_seconds, result);
+  recover_lost_parts(graph, result);
+  is_finished_ = delivered_step_count_ >= model_.steps.size() &&
+                 std::ranges::all_of(jobs_ | std::views::values, &JobRecord::is_published);
+  if (!is_finished_) return;
   record_usage(graph, result);
   graph.remove_plan(get_id());
 }
@@ -188,6 +263,10 @@ void ModelPlan::record_usage(const TaskGraph& graph, SimulationResult& result) {
       round.transferred_bytes += static_cast<double>(usage.received_bytes - usage.adopted_bytes + usage.retry_bytes);
     }
     if (!is_finished()) continue;
+    if (!round.model->recovered_parts.empty()) {
+      result.repeated_bytes += round.transferred_bytes;
+      continue;
+    }
     const double repeated_bytes = std::max(0.0, round.transferred_bytes - round.model->input_bytes);
     result.shuffled_bytes += round.model->input_bytes;
     result.repeated_bytes += repeated_bytes;

@@ -56,6 +56,17 @@ double compute_mean_spilled_share(const RoundSpec& round, double row_bytes, doub
   return spilled_weight / total_weight;
 }
 
+double compute_mean_row_bytes(const SortShape& shape, const RoundSpec& round) {
+  const uint32_t first_part = round.part_outputs[0].first_part_index;
+  const auto part_count = static_cast<uint32_t>(round.task_parameters.size());
+  if (round.recovered_parts.empty())
+    return shape.select_row_bytes({first_part, first_part + part_count}).mean_row_bytes;
+  double row_bytes = 0;
+  for (const uint32_t part : round.recovered_parts)
+    row_bytes += shape.select_row_bytes({part, part + 1}).mean_row_bytes;
+  return row_bytes / part_count;
+}
+
 // Returns splitters with distinct leading addresses, except for one address that has the workload's frequent key.
 Bytes build_splitters(const SortSpec& spec, size_t range_count) {
   constexpr size_t kFrequentKeyPercent = 8;
@@ -85,6 +96,14 @@ class PlanRecorder final : public PlanContext {
 
   const std::vector<Step>& get_steps() const { return steps_; }
   uint64_t get_sample_count(JobIndex first_job) const { return sample_counts_.at(first_job); }
+  bool publishes_together() const { return publishes_together_; }
+  bool has_part_recovery() const { return recover_parts_ != nullptr; }
+  // Replaces the recorded steps by those of the recovery.
+  void record_recovery(const LostParts& lost_parts) {
+    steps_.clear();
+    closed_step_count_ = released_step_count_ = 0;
+    recover_parts_(*this, lost_parts);
+  }
 
   StageId define_scan(StageSpec stage) override {
     steps_.push_back({.scan = std::move(stage),
@@ -105,6 +124,10 @@ class PlanRecorder final : public PlanContext {
   std::optional<std::vector<Bytes>> wait_for_round(StageId round) override {
     closed_step_count_ = std::max(closed_step_count_, step_counts_.at(round));
     return reports_.contains(round) ? std::optional(reports_.at(round)) : std::nullopt;
+  }
+  void set_part_recovery(PartRecoveryFunction function, bool publishes_together) override {
+    recover_parts_ = std::move(function);
+    publishes_together_ = publishes_together;
   }
   void release_stage(StageId) override {}
   void wait_for_release(StageId scan) override { released_step_count_ = step_counts_.at(scan); }
@@ -143,6 +166,8 @@ class PlanRecorder final : public PlanContext {
   std::map<StageId, std::vector<Bytes>> reports_;
   std::map<JobIndex, uint64_t> sample_counts_;
   StageId stage_count_ = 0;
+  PartRecoveryFunction recover_parts_;
+  bool publishes_together_ = false;
 };
 
 class PlanModeler {
@@ -202,6 +227,9 @@ class PlanModeler {
 
  private:
   static constexpr double kMinExtentBytes = 4 * kKiB;
+  // The CPU time to drop a row in a recovery's scan, relative to routing it. See
+  // journal/design/repair-during-a-batch.md.
+  static constexpr double kDroppedRowShare = 0.47;
 
   struct RoundWork {
     double cpu_seconds = 0;
@@ -250,12 +278,12 @@ class PlanModeler {
     const PartOutput& first_output = round.part_outputs[0];
     const SortShape shape{
         .mean_row_bytes = shuffle.mean_row_bytes, .counts = {first_output.part_count}, .regions = shuffle.regions};
-    const auto end_part = static_cast<uint32_t>(first_output.first_part_index + round.task_parameters.size());
-    const double size_ratio =
-        shape.select_row_bytes({first_output.first_part_index, end_part}).mean_row_bytes / shape.mean_row_bytes;
+    const double size_ratio = compute_mean_row_bytes(shape, round) / shape.mean_row_bytes;
     shuffle.mean_row_bytes *= size_ratio;
     const double cpu_seconds = window_share * shuffle.selectivity * planning_.estimates.at(round.jobs[0]).cpu_seconds;
     step.scan.cpu_seconds += cpu_cost::kSortRoutingShare * cpu_seconds;
+    if (!round.recovered_parts.empty())
+      step.scan.cpu_seconds += kDroppedRowShare * cpu_cost::kSortRoutingShare * cpu_seconds * (1 / window_share - 1);
     RoundWork work{.cpu_seconds = (1 - cpu_cost::kSortRoutingShare) * cpu_seconds,
                    .bytes = record_count * shuffle.selectivity * shuffle.mean_row_bytes};
     uint64_t expected_part_bytes = 0;
@@ -265,6 +293,9 @@ class PlanModeler {
       expected_part_bytes += output.part_bytes;
     }
     add_round(step, round, work);
+    step.rounds.back().first_job = round.jobs[0];
+    step.rounds.back().first_part = first_output.first_part_index;
+    step.rounds.back().recovered_parts = round.recovered_parts;
     step.rounds.back().expected_part_bytes = expected_part_bytes;
     step.rounds.back().spilled_share = compute_mean_spilled_share(
         round, shuffle.mean_row_bytes,
@@ -290,6 +321,22 @@ class PlanModeler {
   const PlanRecorder& recorder_;
 };
 
+// Outlives model_plans, for the plan's recoveries.
+struct ModelingState {
+  std::vector<StepModel> model_recovery(const LostParts& lost_parts) {
+    recorder.record_recovery(lost_parts);
+    return {std::from_range,
+            recorder.get_steps() | std::views::transform(std::bind_front(&PlanModeler::model_recorded_step, &modeler))};
+  }
+
+  DatasetProfile dataset;
+  ClusterProfile cluster;
+  PlanningResult planning;
+  SortSamples samples;
+  PlanRecorder recorder{dataset, samples};
+  PlanModeler modeler{dataset, cluster, planning, samples, recorder};
+};
+
 }  // namespace
 
 std::vector<PlanModel> model_plans(const Manifest& manifest, const DatasetProfiles& datasets,
@@ -303,10 +350,13 @@ std::vector<PlanModel> model_plans(const Manifest& manifest, const DatasetProfil
   for (const Plan& plan : planning.plans) {
     const JobSpec& first_job = manifest.jobs[plan.jobs[0]];
     const auto dataset = datasets.find(first_job.dataset);
-    PlanRecorder recorder(dataset->second, samples);
+    const auto state = std::make_shared<ModelingState>(dataset->second, cluster, planning, samples);
+    PlanRecorder& recorder = state->recorder;
+    const PlanModeler& modeler = state->modeler;
     plan.run(recorder);
-    const PlanModeler modeler(dataset->second, cluster, planning, samples, recorder);
     PlanModel& model = models.emplace_back();
+    if (recorder.has_part_recovery()) model.plan_recovery = std::bind_front(&ModelingState::model_recovery, state);
+    model.publishes_together = recorder.publishes_together();
     model.scratch_share = plan.scratch_share;
     model.has_filter = first_job.has_filter();
     model.dataset_index = std::distance(datasets.begin(), dataset);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/scheduling/definitions.h"
+#include "planning/plan.h"
 
 namespace tercet::simulation {
 
@@ -35,6 +36,14 @@ struct StageModel {
   uint64_t expected_part_bytes = 0;  // What the planner reserves for a task's output; 0 for its actual size.
   std::string function;
   double buffer_bytes = 0;  // A scan task's output of at most this size stays in memory until another task needs that.
+  // A round's parts belong to the shuffle of this job, or else are a job of their own.
+  std::optional<JobIndex> first_job;
+  uint32_t first_part = 0;
+  std::vector<uint32_t> recovered_parts;  // See RoundSpec.
+
+  uint32_t get_part(uint32_t task_index) const {
+    return recovered_parts.empty() ? first_part + task_index : recovered_parts[task_index];
+  }
 };
 
 // A scan, and the rounds that read it.
@@ -52,8 +61,10 @@ struct PlanModel {
   double submit_seconds = 0;
   size_t dataset_index = 0;
   std::vector<StepModel> steps;
-  double scratch_share = 0;  // These two are for its ScratchReservation.
+  double scratch_share = 0;  // For its ScratchReservation, like `has_filter`.
   bool has_filter = false;
+  std::function<std::vector<StepModel>(const LostParts&)> plan_recovery;  // Optional; see PartRecoveryFunction.
+  bool publishes_together = false;                                        // See PlanContext::set_part_recovery.
 };
 
 enum class FaultKind : uint8_t {
@@ -99,7 +110,7 @@ struct Scenario {
 struct SimulationResult {
   std::string failure;  // Empty if every plan has succeeded.
   double seconds = 0;
-  // A `batch repair` follows the plans, for the published parts of lost machines. The fields below exclude it.
+  // After the plans, the client checks for lost published parts, and repairs them. The fields below exclude that.
   double repair_seconds = 0;
   std::vector<double> plan_end_seconds;
   double sample_seconds = kForever;  // When the first step with parts started.

@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "coordinator/scheduling/scheduler_core.h"
+#include "protocol/export_protocol.h"
 #include "simulation/model_disks.h"
 #include "simulation/model_storage.h"
 #include "simulation/model_worker.h"
@@ -48,23 +49,31 @@ class Simulation {
 
   size_t get_rack_index(WorkerId id) const { return id % scenario_.rack_count; }
 
-  void add_plan(const PlanModel& model) {
-    plans_.emplace_back(model, PlanDefinition{.id = std::to_string(plans_.size()),
-                                              .batch_id = model.batch_id,
-                                              .priority = model.priority,
-                                              .order = static_cast<uint32_t>(plans_.size()),
-                                              .stall_timeout_seconds = scenario_.stall_timeout_seconds,
-                                              .snapshot = storage_.get_snapshot(model.dataset_index),
-                                              .signal = std::make_shared<ChangeSignal>()});
+  void add_plan(const PlanModel& model, const ModelPlan* repaired_plan = nullptr) {
+    plans_.emplace_back(
+        model,
+        PlanDefinition{.id = std::to_string(plans_.size()),
+                       .batch_id = repaired_plan != nullptr ? model.batch_id + "-repair" : model.batch_id,
+                       .priority = model.priority,
+                       .order = static_cast<uint32_t>(plans_.size()),
+                       .stall_timeout_seconds = scenario_.stall_timeout_seconds,
+                       .snapshot = storage_.get_snapshot(model.dataset_index),
+                       .signal = std::make_shared<ChangeSignal>()},
+        repaired_plan);
     result_.plan_end_seconds.push_back(0);
   }
 
   void add_repair_plans() {
-    if (scenario_.has_shared_exports) return;
-    for (const ModelPlan& plan : plans_) repair_models_.push_back(plan.plan_repair(lost_workers_));
-    for (const PlanModel& model : repair_models_) {
-      if (!model.steps.empty()) add_plan(model);
+    const double timeout_seconds = std::max(kMinMachineAbsenceSeconds, kMachineAbsenceShare * result_.seconds);
+    std::vector<const ModelPlan*> incomplete_plans;
+    for (ModelPlan& plan : plans_) {
+      while (!leader_ || !plan.check_for_loss(down_seconds_, timeout_seconds).has_value()) {
+        apply_faults();
+        run_step();
+      }
+      if (plan.check_for_loss(down_seconds_, timeout_seconds) == true) incomplete_plans.push_back(&plan);
     }
+    for (const ModelPlan* plan : incomplete_plans) add_plan(plan->get_model(), plan);
   }
 
   void run_plans() {
@@ -115,8 +124,6 @@ class Simulation {
       if (!fault.is_machine_loss()) continue;
       lost_workers_.insert(fault.worker);
       replica_repairs_.emplace_back(result_.seconds + estimate_replica_repair_seconds(scenario_), fault.worker);
-      if (scenario_.has_shared_exports) continue;
-      for (ModelPlan& plan : list_running_plans()) plan.record_machine_loss(fault.worker);
     }
   }
 
@@ -147,12 +154,20 @@ class Simulation {
       }
     }
     result_.seconds += scenario_.step_seconds;
+    update_down_seconds();
     if (!leader_) return;
     leader_->set_time(get_time());
     deliver_events();
     advance_plans();
     disks_.check_space(plans_, leader_->get_graph(), result_);
     deliver_commands(leader_->run_pass());
+  }
+
+  void update_down_seconds() {
+    std::erase_if(down_seconds_, [&](const auto& entry) { return workers_[entry.first].is_running(); });
+    for (WorkerId id = 0; id < workers_.size() && !scenario_.has_shared_exports; ++id) {
+      if (!workers_[id].is_running()) down_seconds_[id] += scenario_.step_seconds;
+    }
   }
 
   void deliver_events() {
@@ -175,7 +190,7 @@ class Simulation {
       if (plan.is_finished() || result_.seconds < plan.get_model().submit_seconds) continue;
       if (!plan.has_started() && !disks_.try_start_plan(plan)) continue;
       if (!plan.has_started()) plan.attach_leader(leader_->get_graph());
-      plan.advance_plan(leader_->get_graph(), result_);
+      plan.advance_plan(leader_->get_graph(), down_seconds_, result_);
       end_seconds = result_.seconds;
     }
   }
@@ -236,7 +251,7 @@ class Simulation {
   std::vector<Connection> connections_;  // By worker.
   std::set<WorkerId> lost_workers_;
   std::deque<std::pair<double, WorkerId>> replica_repairs_;  // Each one's end time and lost worker.
-  std::vector<PlanModel> repair_models_;
+  DownSeconds down_seconds_;
   std::deque<ModelPlan> plans_;
   std::multimap<double, std::pair<InjectedFault, bool>> fault_changes_;  // By time: a fault, and whether it starts.
   std::unique_ptr<SchedulerCore> leader_;

@@ -9,10 +9,12 @@ namespace {
 
 constexpr int kMantissaBitCount = 8;
 constexpr int kClassesPerExponent = 4;
+constexpr int kRanksPerExponent = kClassesPerExponent << RankedBucket::kFractionBitCount;
+static_assert(kRanksPerExponent == 1 << (kMantissaBitCount - 1));
 constexpr size_t kClassCount = 129 * kClassesPerExponent;
 
 struct Magnitude {
-  uint16_t class_index;
+  uint16_t rank;      // The class and the fraction of a RankedBucket.
   uint64_t mantissa;  // Rounded up.
 };
 
@@ -21,7 +23,7 @@ Magnitude compute_magnitude(Uint128 weight) {
   const int exponent = std::bit_width(weight);
   const Uint128 normalized = weight << (128 - exponent);
   const auto mantissa = static_cast<uint64_t>(normalized >> (128 - kMantissaBitCount));
-  return {static_cast<uint16_t>(exponent * kClassesPerExponent + mantissa / 32 % kClassesPerExponent),
+  return {static_cast<uint16_t>(exponent * kRanksPerExponent + mantissa % kRanksPerExponent),
           mantissa + (normalized << kMantissaBitCount != 0 ? 1 : 0)};
 }
 
@@ -44,11 +46,12 @@ void BucketSummary::merge_summary(const BucketSummary& other) {
 
 BucketSummary summarize_buckets(std::span<const Uint128> counters, uint32_t first_bucket, size_t max_heavy_count) {
   std::vector<WeightClass> classes(kClassCount);
-  std::vector<uint16_t> bucket_classes(counters.size() / 2);
-  for (size_t bucket = 0; bucket < bucket_classes.size(); ++bucket) {
+  std::vector<uint16_t> ranks(counters.size() / 2);
+  for (size_t bucket = 0; bucket < ranks.size(); ++bucket) {
     const Uint128 gross_weight = counters[2 * bucket] + counters[2 * bucket + 1];
-    const auto [class_index, mantissa] = compute_magnitude(gross_weight);
-    bucket_classes[bucket] = class_index;
+    const auto [rank, mantissa] = compute_magnitude(gross_weight);
+    const size_t class_index = rank >> RankedBucket::kFractionBitCount;
+    ranks[bucket] = rank;
     ++classes[class_index].bucket_count;
     classes[class_index].mantissa_power_sum += mantissa * mantissa * mantissa * mantissa;
     classes[class_index].square_sum.add_square(get_signed_bucket(counters, bucket));
@@ -62,10 +65,10 @@ BucketSummary summarize_buckets(std::span<const Uint128> counters, uint32_t firs
     heavy_count += classes[index].bucket_count;
     if (heavy_count <= max_heavy_count) first_top_class = index;
   }
-  for (uint32_t bucket = 0; bucket < bucket_classes.size(); ++bucket) {
-    const uint32_t class_index = bucket_classes[bucket];
-    if (class_index < first_top_class) continue;
-    summary.top_buckets.push_back({class_index << RankedBucket::kIndexBitCount | (first_bucket + bucket)});
+  for (uint32_t bucket = 0; bucket < ranks.size(); ++bucket) {
+    const uint32_t rank = ranks[bucket];
+    if (rank >> RankedBucket::kFractionBitCount < first_top_class) continue;
+    summary.top_buckets.push_back({rank << RankedBucket::kIndexBitCount | (first_bucket + bucket)});
   }
   return summary;
 }
@@ -83,6 +86,11 @@ SquareSum sum_bucket_squares(std::span<const Uint128> counters) {
 
 double bound_gross_weight(uint16_t class_index) {
   return std::ldexp(5.0 + class_index % kClassesPerExponent, class_index / kClassesPerExponent - 3);
+}
+
+double bound_bucket_weight(RankedBucket bucket) {
+  const auto rank = static_cast<int>(bucket.bits >> RankedBucket::kIndexBitCount);
+  return std::ldexp(kRanksPerExponent + rank % kRanksPerExponent + 1, rank / kRanksPerExponent - kMantissaBitCount);
 }
 
 double bound_fourth_power_sum(uint16_t class_index, const WeightClass& weight_class) {

@@ -2,6 +2,7 @@
 // heavy buckets however the row is sliced.
 #pragma once
 
+#include <bit>
 #include <map>
 
 #include "sketch/square_sum.h"
@@ -18,11 +19,13 @@ struct WeightClass {
   SquareSum gross_square_sum;
 };
 
+// From the top: the class, the next bits of the gross weight, and the bucket's index.
 struct RankedBucket {
-  static constexpr size_t kIndexBitCount = 20;
+  static constexpr size_t kFractionBitCount = 5;
+  static constexpr size_t kIndexBitCount = std::countr_zero(kMaxSummaryBucketCount);
   uint32_t bits = 0;
 
-  uint32_t get_class() const { return bits >> kIndexBitCount; }
+  uint32_t get_class() const { return bits >> (kFractionBitCount + kIndexBitCount); }
   uint32_t get_index() const { return bits & ((1U << kIndexBitCount) - 1); }
 };
 
@@ -46,5 +49,7 @@ SquareSum sum_bucket_squares(std::span<const Uint128> counters);
 // Upper bounds on one gross weight of a class, and on the sum of the fourth powers of all.
 double bound_gross_weight(uint16_t class_index);
 double bound_fourth_power_sum(uint16_t class_index, const WeightClass& weight_class);
+// Exceeds the bucket's gross weight by at most 1/128 of it.
+double bound_bucket_weight(RankedBucket bucket);
 
 }  // namespace tercet

@@ -1,5 +1,5 @@
-// Distinct counts from the exact net counts of the keys whose hash is at most a threshold. docs/statistics.md derives
-// the bound.
+// Distinct counts from the exact net counts of the keys whose hash is at most a threshold.
+// docs/internals/error-bounds.md derives the bound.
 #pragma once
 
 #include "sketch/bounds.h"

@@ -165,20 +165,23 @@ std::optional<Estimate> estimate_from_split(const BucketSplit& split, const Squa
 }
 
 // If a bucket has the gross weight G, of which K is netted, the other records change its F2 by at most G^2 - K^2.
-// The summary has only the sum of G^2 over each class, and the range of G in it.
+// The summary has only the sum of G^2 over each class, and a bound on each G.
 Uint256 bound_missing_error(const BucketSummary& summary, const std::map<uint32_t, Uint128>& netted_weights) {
-  std::map<uint16_t, uint32_t> bucket_counts;  // By class.
+  std::map<uint16_t, std::pair<uint32_t, Uint256>> classes;  // The count of such buckets, and a bound on their G^2.
   for (const RankedBucket bucket : summary.top_buckets) {
-    if (netted_weights.contains(bucket.get_index())) ++bucket_counts[bucket.get_class()];
+    if (!netted_weights.contains(bucket.get_index())) continue;
+    auto& [count, max_sum] = classes[bucket.get_class()];
+    const Uint256 max_weight(std::floor(bound_bucket_weight(bucket)));
+    ++count;
+    max_sum += max_weight * max_weight;
   }
   Uint256 error;
-  for (const auto [index, count] : bucket_counts) {
+  for (const auto& [index, entry] : classes) {
+    const auto& [count, max_sum] = entry;
     const WeightClass& weight_class = summary.classes.at(index);
     const Uint256 min_weight(std::floor(bound_gross_weight(index - 1)));
-    const Uint256 max_weight(std::floor(bound_gross_weight(index)));
     const Uint256 other_sum = min_weight * min_weight * (weight_class.bucket_count - count);
-    error += std::min<Uint256>(max_weight * max_weight * count,
-                               convert_square_sum(weight_class.gross_square_sum) - other_sum);
+    error += std::min<Uint256>(max_sum, convert_square_sum(weight_class.gross_square_sum) - other_sum);
   }
   for (const Uint256 weight : netted_weights | std::views::values) {
     check_invariant(weight * weight <= error, "the summaries of the heavy buckets exceed their gross weights");

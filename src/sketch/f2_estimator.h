@@ -1,4 +1,4 @@
-// Estimators of the second frequency moment. docs/statistics.md derives their bounds.
+// Estimators of the second frequency moment. docs/internals/error-bounds.md derives their bounds.
 #pragma once
 
 #include <optional>

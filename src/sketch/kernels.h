@@ -54,7 +54,7 @@ size_t list_unordered_rows(std::span<const uint64_t> bitmap, uint16_t* rows);
 
 // Returns the sum of the values whose bits are set.
 uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> bitmap);
-// The same for words, modulo 2^64.
+// Like sum_selected_values, for words, modulo 2^64.
 Word sum_selected_words(const Word* words, std::span<const uint64_t> bitmap);
 
 // Copies the low `value_bytes`, 2 or 4, of each value to whole cache lines, without loading those into the cache.
@@ -89,7 +89,7 @@ bool apply_code_signs(const uint32_t* codes, const uint32_t* weights, size_t row
 // 1. `sums` receives the new amounts, and may be `amounts`.
 size_t combine_update_runs(uint32_t* indexes, const uint32_t* amounts, bool is_signed, size_t count, uint32_t* sums);
 
-// These two read no counter past `count`.
+// count_nonzero_counters and widen_counters read no counter past `count`.
 size_t count_nonzero_counters(const uint32_t* counters, size_t count);
 // Stores each counter as a word, in zigzag form if `is_signed`. Returns the sum of the words.
 uint64_t widen_counters(const uint32_t* counters, size_t count, bool is_signed, Word* words);

@@ -4,9 +4,6 @@
 
 namespace tercet {
 
-// The keys of a pilot sample, which chooses the sampling rate of a distinct count.
-inline constexpr uint32_t kPilotKeyCount = 1024;
-
 // The counts of the keys with a hash of at most `max_hash`.
 struct KeySample {
   uint64_t max_hash = UINT64_MAX;

@@ -78,7 +78,7 @@ template <bool kIsWide, class FillKey>
   }
 }
 
-// The loop is limited by its instruction count; see journal/statistics-scan.md.
+// The loop is limited by its instruction count; see journal/design/statistics-scan.md.
 template <bool kIsWide>
 std::span<uint16_t> NetTable::add_to_first_slots(const uint64_t* hashes, const uint64_t* second_hashes,
                                                  const Word* weights, std::span<uint16_t> rows) {

@@ -1,5 +1,5 @@
 // A Count-Min row of inserted weight, estimated by threshold sampling (Duffield, Lund and Thorup): with a threshold t,
-// a record of weight w adds max(w, t) with probability min(1, w / t). docs/statistics.md derives the bound.
+// a record of weight w adds max(w, t) with probability min(1, w / t). docs/internals/error-bounds.md derives the bound.
 #pragma once
 
 #include "record/filter.h"

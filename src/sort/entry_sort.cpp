@@ -1,5 +1,5 @@
 // Entries whose leading bits are spread evenly take two passes of a radix sort, and the others VQSort.
-// journal/sort-avx2.md has the measurements.
+// journal/design/sort-avx2.md has the measurements.
 #include "sort/entry_sort.h"
 
 #include <hwy/contrib/sort/vqsort.h>

@@ -123,6 +123,10 @@ size_t PartitionBuffer::assign_rows(std::span<const uint32_t> ranges, uint32_t* 
     if (range < next_rows.size()) {
       row = next_rows[range];
       if ((row & page_mask) == 0) [[unlikely]] {
+        if (options_.dropped_ranges != nullptr && (*options_.dropped_ranges)[range]) {
+          targets[index] = dropped_row;
+          continue;
+        }
         if (free_page_count_ == 0) return index;
         row = add_page(range);
       }

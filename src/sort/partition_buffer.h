@@ -14,6 +14,8 @@ struct PartitionBufferOptions {
   // Rows outside the ranges [first_range, end_range) are dropped.
   size_t first_range = 0;
   size_t end_range = 0;
+  // If not null, so are the rows of the ranges that it marks, counted from `first_range`. It outlives the buffer.
+  const std::vector<bool>* dropped_ranges = nullptr;
 };
 
 // Collects packed rows by range, in small pages. When no page is free, the next few ranges in cyclic order are flushed.

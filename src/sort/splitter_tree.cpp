@@ -1,4 +1,4 @@
-// journal/sort-avx2.md compares this trie with binary searches.
+// journal/design/sort-avx2.md compares this trie with binary searches.
 #include "sort/splitter_tree.h"
 
 #include <cstring>

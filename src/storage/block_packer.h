@@ -33,7 +33,7 @@ class BlockPacker {
 
   // Appends the rows in [`begin`, `end`) that pass the filter, and returns their number.
   size_t append_rows(BlockView& source, size_t begin, size_t end);
-  // The same for all rows, except that a full block is consumed at once, ahead of any buffered rows.
+  // Like append_rows for all rows, except that a full block is consumed at once, ahead of any buffered rows.
   size_t append_unordered(BlockView& source);
   // Appends the rows in [`begin`, `end`) whatever their times.
   void copy_rows(BlockView& source, size_t begin, size_t end);

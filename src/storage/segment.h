@@ -1,4 +1,4 @@
-// The segment file: an immutable, checksummed sequence of encoded blocks. docs/formats.md has the layout.
+// The segment file: an immutable, checksummed sequence of encoded blocks. docs/internals/formats.md has the layout.
 #pragma once
 
 #include <functional>

@@ -34,7 +34,7 @@ class SegmentBuilder {
   size_t frame_bytes_;
   std::optional<BucketSplitter> splitter_;
   std::optional<RunSorter> sorter_;
-  // These two are created after the input's buffers are freed, if there is a sorter.
+  // The writers are created after the input's buffers are freed, if there is a sorter.
   std::optional<SegmentWriter> writer_;
   std::optional<RunWriter> run_writer_;
 };

@@ -1,4 +1,4 @@
-// The structures of a segment file, shared by its writer and readers. docs/formats.md describes them.
+// The structures of a segment file, shared by its writer and readers. docs/internals/formats.md describes them.
 //
 // A segment is a sequence of frames. A frame stores consecutive blocks word by word, after a directory with the bounds,
 // checksum and extent of each word of each block. In format 1, every frame has one block. Format 3 encodes the
@@ -75,7 +75,7 @@ inline uint64_t compute_frame_checksum(const FileHeader& file, uint64_t offset, 
   return compute_checksum(file, offset, view_bytes(std::span(&frame, 1)).subspan(sizeof(frame.checksum)));
 }
 
-// These two throw kCorrupt.
+// verify_word and verify_and_decode_word throw kCorrupt.
 void verify_word(const WordEntry& entry, const uint8_t* encoded);
 void verify_and_decode_word(const WordEntry& entry, const uint8_t* encoded, size_t row_count, Word* output);
 

@@ -55,7 +55,7 @@ class SegmentStore {
   // Verifies and fsyncs the file at `path` and moves it into the store. On failure the file is deleted, since a
   // second fsync could succeed without having written anything.
   void publish_file(const Path& path, SegmentId id, uint64_t size);
-  // The same for a file that this process has just encoded, and that the caller has verified in another way.
+  // Like publish_file, for a file that this process has just encoded, and that the caller has verified in another way.
   void publish_unverified_file(const Path& path, SegmentId id, uint64_t size);
   // Reads the whole segment, records the outcome as a change, and quarantines a damaged file. An unreadable one is
   // partial.

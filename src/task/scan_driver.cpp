@@ -13,7 +13,7 @@ namespace tercet {
 namespace {
 
 // A scan that is larger than the page cache would evict each page before the next scan needs it. So only its start, up
-// to this share of the available memory, is cached. See journal/segment-format.md.
+// to this share of the available memory, is cached. See journal/design/segment-format.md.
 constexpr double kCacheableMemoryShare = 0.25;
 
 // One task of a scan. Its first exception ends it alone, except that a SegmentError propagates.
@@ -299,13 +299,13 @@ class SharedScan {
   const RowRestriction* restriction_;
   bool needs_ingest_sequences_ = false;
 
-  std::mutex segment_mutex_;  // Guards the next four members.
+  std::mutex segment_mutex_;  // Guards the members of this block.
   SegmentSource& segments_;
   std::deque<ScanSegment> first_segments_;  // Claimed, but not yet by a reader.
   bool is_exhausted_ = false;
   std::vector<SegmentId> damaged_segments_;
 
-  std::mutex filter_mutex_;  // Guards the next two, which see only bounds. Each thread evaluates its own copies.
+  std::mutex filter_mutex_;  // Guards the filters, which see only bounds. Each thread evaluates its own copies.
   FilterSet batch_filter_;
   FilterSet filters_;
 

@@ -1,4 +1,4 @@
-// One partition of a summary is a sequence of chunks, in checksummed pages. docs/incremental.md has the layout.
+// One partition of a summary is a sequence of chunks, in checksummed pages. docs/internals/formats.md has the layout.
 #pragma once
 
 #include "base/page_pool.h"

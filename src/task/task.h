@@ -19,6 +19,16 @@ namespace tercet {
 using StageId = uint32_t;
 class SummaryTransport;
 
+// Consecutive rows of a part, which one thread encodes while other threads encode other fragments.
+class PartFragment : public BlockWriter {
+ public:
+  // A fragment charges this much more memory than open_part does.
+  static constexpr size_t kBufferBytes = kMiB;
+
+  // Waits for the fragment's turn, and appends its remaining rows to the part.
+  virtual void commit_fragment() = 0;
+};
+
 // All methods are thread-safe. Reads and writes throw when the attempt is cancelled or an input is lost; a task
 // function lets every exception propagate.
 class TaskContext {
@@ -49,6 +59,13 @@ class TaskContext {
   virtual BlockWriter& open_part(size_t output_index) = 0;
   // Lets a later open_part charge `size` more bytes, for dictionaries that make its Parquet pages smaller.
   virtual void set_part_dictionary_bytes(size_t /*output_index*/, size_t /*size*/) {}
+  virtual bool can_open_part_fragments() const { return false; }
+  // Replaces open_part if can_open_part_fragments. `wait_for_turn` must return only when the preceding fragments are
+  // committed, or throw. The fragment also calls it when it has no memory to buffer more rows.
+  virtual std::unique_ptr<PartFragment> open_part_fragment(size_t /*output_index*/, size_t /*dictionary_bytes*/,
+                                                           const std::function<void()>& /*wait_for_turn*/) {
+    return nullptr;
+  }
 
   // Returns an unnamed file on the worker's disk.
   virtual File create_spill_file() = 0;

@@ -68,7 +68,7 @@ PartBuffer::~PartBuffer() {
 }
 
 void PartBuffer::append_bytes(ByteSpan bytes) {
-  if (is_in_memory_ && !store_.try_reserve_memory(attempt_id_, bytes.size())) {
+  if (is_in_memory_ && !try_reserve_bytes(bytes.size())) {
     move_to_disk();
     file_ = disk_file_->open_file();
   }
@@ -76,6 +76,19 @@ void PartBuffer::append_bytes(ByteSpan bytes) {
   const boost::scope::scope_fail release_reservation([&] {
     if (is_in_memory_) store_.release_memory(bytes.size());
   });
+  write_bytes(bytes);
+}
+
+void PartBuffer::append_reserved_bytes(ByteSpan bytes) {
+  write_bytes(bytes);
+  if (!is_in_memory_) release_bytes(bytes.size());
+}
+
+bool PartBuffer::try_reserve_bytes(uint64_t size) const { return store_.try_reserve_memory(attempt_id_, size); }
+
+void PartBuffer::release_bytes(uint64_t size) const { store_.release_memory(size); }
+
+void PartBuffer::write_bytes(ByteSpan bytes) {
   evaluate_failpoint("part.before_write");
   is_stored_ ? get_file()->write_with_writeback(size_, bytes) : get_file()->write_at(size_, bytes);
   size_ += bytes.size();

@@ -25,17 +25,22 @@ class PartBuffer {
   PartBuffer& operator=(const PartBuffer&) = delete;
   ~PartBuffer();
 
-  // These two are for the part's writer.
+  // append_bytes, append_reserved_bytes and finish_file are for the part's writer.
   void append_bytes(ByteSpan bytes);
+  void append_reserved_bytes(ByteSpan bytes);  // Takes over their reservation, unless it throws.
   void finish_file();
   // Called by the writer, and later by one other thread.
   void move_to_disk();
   // Thread-safe.
+  bool try_reserve_bytes(uint64_t size) const;  // For bytes that the caller buffers and appends later.
+  void release_bytes(uint64_t size) const;
   std::shared_ptr<File> get_file() const;
   Path get_disk_path() const;  // Empty while it is in memory.
   uint64_t get_disk_bytes() const { return is_in_memory_ ? 0 : size_; }
 
  private:
+  void write_bytes(ByteSpan bytes);
+
   PartStore& store_;
   const AttemptId attempt_id_;
   const uint32_t output_index_ = 0;

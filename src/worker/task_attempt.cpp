@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "catalog/stored_batch.h"
 #include "worker/part_checksum.h"
+#include "worker/part_fragment.h"
 #include "worker/storage/disk_set.h"
 #include "worker/summary_store.h"
 
@@ -66,13 +67,18 @@ void describe_failure(const std::exception_ptr& failure, const TaskEnvironment& 
   }
 }
 
+// The exporter offsets ranks and divides partitions, so it needs their words.
+bool is_page_stream(const PartAssignment& part) {
+  const PartLayout& layout = part.layout;
+  return !part.placement && !layout.has_rank && layout.partition_levels.empty() &&
+         is_page_stream_supported(layout.schema);
+}
+
 std::unique_ptr<SegmentEncoder> create_part_writer(MemoryBudget& budget, AttemptId attempt_id,
                                                    const PartAssignment& part, size_t dictionary_bytes,
                                                    SegmentEncoder::Sink sink) {
   const PartLayout& layout = part.layout;
-  // The exporter offsets ranks and divides partitions, so it needs their words.
-  if (!part.placement && !layout.has_rank && layout.partition_levels.empty() &&
-      is_page_stream_supported(layout.schema)) {
+  if (is_page_stream(part)) {
     return std::make_unique<PageStreamWriter>(budget, attempt_id, layout.schema, layout.has_sign, dictionary_bytes,
                                               std::move(sink));
   }
@@ -230,6 +236,19 @@ SegmentEncoder& TaskAttempt::open_part(size_t output_index) {
 void TaskAttempt::set_part_dictionary_bytes(size_t output_index, size_t size) {
   const std::scoped_lock lock(mutex_);
   parts_.at(output_index).dictionary_bytes = size;
+}
+
+bool TaskAttempt::can_open_part_fragments() const {
+  return std::ranges::all_of(task_.parts, [](const PartAssignment& part) {
+    return part.is_in_memory && !part.needs_checksum && is_page_stream(part);
+  });
+}
+
+std::unique_ptr<PartFragment> TaskAttempt::open_part_fragment(size_t output_index, size_t dictionary_bytes,
+                                                              const std::function<void()>& wait_for_turn) {
+  auto& stream = dynamic_cast<PageStreamWriter&>(open_part(output_index));
+  return std::make_unique<PageStreamFragment>(budget_, task_.parts[output_index].layout, stream,
+                                              *parts_[output_index].file, dictionary_bytes, wait_for_turn);
 }
 
 File TaskAttempt::create_spill_file() { return File::create_temporary(environment_.disks.choose_scratch_directory()); }

@@ -34,7 +34,7 @@ class TaskAttempt final : public TaskContext {
   // All arguments outlive the attempt.
   TaskAttempt(const TaskEnvironment& environment, const TaskAssignment& task, const AttemptAssignment& assignment);
 
-  // These four are for the task's thread. The first two precede and follow the function, and throw if they fail.
+  // For the task's thread, up to end_attempt. prepare_attempt and finish_outputs enclose the function, and may throw.
   void prepare_attempt();
   void finish_outputs(const Coverage& coverage);
   void append_part_checksums(Bytes& report) const;
@@ -64,6 +64,9 @@ class TaskAttempt final : public TaskContext {
   ChunkWriter& open_output() override { return output_writer_->open_writer(); }
   SegmentEncoder& open_part(size_t output_index) override;
   void set_part_dictionary_bytes(size_t output_index, size_t size) override;
+  bool can_open_part_fragments() const override;
+  std::unique_ptr<PartFragment> open_part_fragment(size_t output_index, size_t dictionary_bytes,
+                                                   const std::function<void()>& wait_for_turn) override;
   File create_spill_file() override;
   void record_spilled_bytes(JobIndex job, uint64_t size) override;
   std::unique_ptr<SummaryTransport> open_summary_transport() override;

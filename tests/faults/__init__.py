@@ -1,4 +1,4 @@
 """The fault harness: clients work on a real cluster under seeded faults, and their history is checked.
 
-docs/testing.md describes it.
+docs/internals/testing.md describes it.
 """

@@ -41,6 +41,7 @@ class Driver:
         self.cluster_directory = cluster_directory or self.directory / "cluster"
         self.path_indexes = itertools.count()
         self.processes = {}
+        self.program = PROGRAM
 
     def create_path(self, suffix=""):
         return self.directory / f"file-{next(self.path_indexes)}{suffix}"
@@ -54,7 +55,13 @@ class Driver:
         return self.write_json({"columns": [{"name": name, "type": type_name} for name, type_name in schema.items()]})
 
     def run_command(self, *arguments, cluster_directory=None, prefix=()):
-        command = [*prefix, PROGRAM, *map(str, arguments), "--cluster", cluster_directory or self.cluster_directory]
+        command = [
+            *prefix,
+            self.program,
+            *map(str, arguments),
+            "--cluster",
+            cluster_directory or self.cluster_directory,
+        ]
         return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False)
 
     def run_json(self, *arguments):

@@ -43,6 +43,7 @@ class Deployment(Driver):
         self.worker_counts, self.control_count, self.rack_count = list(worker_counts), control_count, rack_count
         self.network = f"127.{SystemRandom().randint(1, 254)}.{SystemRandom().randint(0, 255)}"
         self.started_machines = set()
+        self.init_options = ["--memory", "32MiB", "--threads", 2]
 
     def get_address(self, machine):
         return f"{self.network}.{machine + 1}"
@@ -78,7 +79,7 @@ class Deployment(Driver):
     def write_configuration(self):
         host_list_path = self.create_path()
         host_list_path.write_text("".join(map(self.format_host_line, self.list_machines())))
-        options = ["--memory", "32MiB", "--threads", 2, "--coordinators", self.control_count]
+        options = [*self.init_options, "--coordinators", self.control_count]
         self.require_success("cluster", "init", host_list_path, *options, "--export-root", self.export_root.path)
         for machine in self.list_machines():
             source_directory = self.cluster_directory / "hosts" / self.get_address(machine)

@@ -14,7 +14,7 @@ FLAGS = [
 
 
 def import_credentials(home_directory, credentials_directory):
-    """Follow docs/interfaces.md: trust the cluster's authority, and import its client certificate."""
+    """Follow docs/reference/interfaces.md: trust the cluster's authority, and import its client certificate."""
     database_directory, bundle_path = home_directory / ".pki/nssdb", home_directory / "tercet.p12"
     database_directory.mkdir(parents=True)
     database = ["-d", f"sql:{database_directory}"]

@@ -5,14 +5,11 @@ import http.client
 import http.server
 import itertools
 import os
-import sys
 import threading
-from pathlib import Path
 
-import duckdb
 import pyarrow.fs
 
-from bench.minio import ACCESS_KEY, SECRET_KEY, MinioServer, make_aws_environment
+from bench.minio import MinioServer, make_aws_environment
 
 
 def set_aws_environment(monkeypatch, address):
@@ -56,17 +53,6 @@ class Minio(MinioServer):
                 if path.stat().st_size > 0:
                     uploads.append(path.parent)
         return uploads
-
-    def connect_duckdb(self):
-        config = {"autoinstall_known_extensions": False, "allow_unsigned_extensions": True, "threads": 2}
-        connection = duckdb.connect(config=config)
-        (path,) = Path(sys.prefix).glob(f"duckdb/extensions/v{duckdb.__version__}/*/httpfs.duckdb_extension")
-        connection.load_extension(str(path))
-        connection.execute(
-            f"create secret (type s3, key_id '{ACCESS_KEY}', secret '{SECRET_KEY}', endpoint '{self.address}', "
-            "url_style 'path', use_ssl false)"
-        )
-        return connection
 
 
 @contextlib.contextmanager

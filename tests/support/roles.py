@@ -1,4 +1,4 @@
-"""Clients with role tokens, the audit log, and single HTTP and RPC requests as docs/protocol.md specifies them."""
+"""Clients with role tokens, the audit log, and single HTTP and RPC requests (docs/internals/protocol.md)."""
 
 import contextlib
 import copy

@@ -4,6 +4,7 @@
 
 #include "catalog/digest_name.h"
 #include "cli/files/ingest_digests.h"
+#include "cli/files/retractions.h"
 #include "formats/input/input_paths.h"
 #include "record/checksum.h"
 #include "record/earlier_schema_view.h"
@@ -90,6 +91,14 @@ std::vector<UntrackedPrefix> list_untracked_prefixes(const TrackedFile& file, co
   return prefixes;
 }
 
+std::vector<std::string> list_live_ingest_ids(std::span<const UntrackedPrefix> prefixes, uint64_t record_count) {
+  std::vector<std::string> ingest_ids;
+  for (const auto& [file, checksum] : prefixes) {
+    if (!file->is_undone && file->digest.record_count == record_count) ingest_ids.push_back(file->ingest_id);
+  }
+  return ingest_ids;
+}
+
 }  // namespace
 
 void compute_prefix_checksums(const TrackedFile& file, const InputOptions& options, PrefixChecksums& checksums) {
@@ -162,33 +171,32 @@ std::optional<RegistryMatch> find_stored_prefix(const TrackedFile& file, std::ve
                             options);
 }
 
-std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, RegistryView& registry,
-                                                   bool includes_undone, const InputOptions& options) {
+std::optional<RegistryMatch> find_untracked_prefix(TrackedFile& file, RegistryView& registry, bool skips_stored_files,
+                                                   const InputOptions& options) {
   const UntrackedFiles& untracked_files = registry.fetch_untracked_files();
   if (untracked_files.empty() || untracked_files.begin()->first.first >= file.records.count ||
       !file.input.table_directory.empty())
     return std::nullopt;
   const std::vector<UntrackedPrefix> prefixes =
       list_untracked_prefixes(file, untracked_files, options, /*is_negated=*/false);
-  const auto count_live_files = [](std::span<const UntrackedPrefix> files, uint64_t record_count) {
-    return std::ranges::count_if(files, [&](const UntrackedPrefix& prefix) {
-      return !prefix.file->is_undone && prefix.file->digest.record_count == record_count;
-    });
-  };
-  std::vector<UntrackedPrefix> retractions;
-  if (!includes_undone && !prefixes.empty())
-    retractions = list_untracked_prefixes(file, untracked_files, options, /*is_negated=*/true);
+  if (prefixes.empty()) return std::nullopt;
+  const std::vector<UntrackedPrefix> retractions =
+      list_untracked_prefixes(file, untracked_files, options, /*is_negated=*/true);
   for (const auto& [stored_file, checksum] : prefixes | std::views::reverse) {
     const FileVersion version{.added_column_count = file.records.added_column_count,
                               .record_count = stored_file->digest.record_count,
                               .checksum = checksum,
                               .ingest_id = stored_file->ingest_id};
-    if (!includes_undone) {
-      const RegistryKey key = make_retraction_key(version.record_count, checksum);
-      registry.fetch_entries({&key, 1});
-      const auto retraction_count =
-          count_live_files(retractions, version.record_count) + (has_live_retraction(key, registry) ? 1 : 0);
-      if (stored_file->is_undone || count_live_files(prefixes, version.record_count) <= retraction_count) continue;
+    if (stored_file->is_undone && !skips_stored_files) continue;
+    fetch_retractions({&version, 1}, registry);
+    std::vector<std::string> retraction_ids = list_live_ingest_ids(retractions, version.record_count);
+    const std::vector<std::string> tracked_ids = list_retraction_ids(version, registry);
+    if (!stored_file->is_undone && list_live_ingest_ids(prefixes, version.record_count).size() <=
+                                       retraction_ids.size() + (tracked_ids.empty() ? 0 : 1)) {
+      if (skips_stored_files) refuse_retracted_prefix(file, version);
+      retraction_ids.append_range(tracked_ids);
+      file.predecessor_retraction_ids.insert_range(retraction_ids);
+      continue;
     }
     const DigestName name = parse_digest_name(stored_file->digest.name);
     if (!name.ingest_checksum || !is_same_or_renamed_file(file, name.path))
@@ -198,15 +206,18 @@ std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, Regi
   return std::nullopt;
 }
 
-bool has_live_retraction(const RegistryKey& key, const RegistryView& registry) {
-  const RegistryMatch* match = registry.find_entry(key);
-  return match != nullptr && match->version && !match->is_undone;
+void refuse_retracted_prefix(const TrackedFile& file, const FileVersion& version) {
+  throw_error(ErrorCode::kInvalidInput,
+              "{} starts with the {} records that {} stored, which were retracted since, so nothing is stored; to "
+              "store all its rows, ingest it alone without --skip-stored, and to store only the later rows, delete "
+              "those rows from it",
+              file.input.path, version.record_count, describe_ingests(version));
 }
 
 void refuse_longer_file(const TrackedFile& file, const FileVersion& version, const std::string& stored_path) {
   throw_error(ErrorCode::kInvalidInput,
               "{} starts with the {} records that {} stored from {}, so nothing is stored; if it is a later version of "
-              "that file, delete those rows from it, and to store all its rows, {}",
+              "that file, delete those rows from it, unless they were retracted; to store all its rows, {}",
               file.input.path, version.record_count, describe_ingests(version), stored_path, kWholeFileRemedy);
 }
 
@@ -225,8 +236,8 @@ void check_file_not_edited(TrackedFile file, const FileVersion& version, const I
   });
   check_input(!has_stored_record,
               "{} has {} and still has records that {} stored from it, but does not start with all of them, so "
-              "nothing is stored; if it was edited, delete the stored rows from it, and if it is a new file, pass "
-              "--store-rewritten",
+              "nothing is stored; if the stored rows were all retracted, or if it is a new file, pass "
+              "--store-rewritten, and otherwise delete the stored rows from it",
               file.input.path, file.records.count > version.record_count ? "grown" : "changed",
               describe_ingests(version));
 }

@@ -16,7 +16,7 @@ void compute_prefix_checksums(const TrackedFile& file, const InputOptions& optio
 
 std::string describe_ingests(const FileVersion& version);
 
-// These two compare only the counts and the sampled records, and so read no records.
+// The may_* functions compare only the counts and the sampled records, and so read no records.
 bool may_start_with(const TrackedFile& file, const FileVersion& version);
 bool may_be_start_of(const TrackedFile& file, const FileVersion& longer_version);
 
@@ -24,13 +24,11 @@ bool may_be_start_of(const TrackedFile& file, const FileVersion& longer_version)
 std::optional<RegistryMatch> find_stored_prefix(const TrackedFile& file, std::vector<RegistryMatch> predecessors,
                                                 const InputOptions& options);
 
-// Returns the longest untracked file whose records are the first, but not all, of `file`. Without
-// `includes_undone`, it also ignores the files that were retracted.
-std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, RegistryView& registry,
-                                                   bool includes_undone, const InputOptions& options);
-
-// `key` is of make_retraction_key. Returns false unless it was fetched.
-bool has_live_retraction(const RegistryKey& key, const RegistryView& registry);
+// Returns the longest untracked file whose records are the first, but not all, of `file`. Those that were retracted are
+// added to its `predecessor_retraction_ids` instead, or refused with `skips_stored_files`. Only that includes undone
+// ones.
+std::optional<RegistryMatch> find_untracked_prefix(TrackedFile& file, RegistryView& registry, bool skips_stored_files,
+                                                   const InputOptions& options);
 
 // `file` does not start with the records of `version`, which was at its path. Requires that it has no sampled one.
 void check_file_not_edited(TrackedFile file, const FileVersion& version, const InputOptions& options,
@@ -38,6 +36,9 @@ void check_file_not_edited(TrackedFile file, const FileVersion& version, const I
 
 // For a `file` that starts with the rows of `version`, although the record `record_number`, from 1, differs.
 [[noreturn]] void refuse_changed_record(const TrackedFile& file, const FileVersion& version, uint64_t record_number);
+// For a `file` that starts with the records of the retracted `version`. It may be the next snapshot, or a log that
+// grew.
+[[noreturn]] void refuse_retracted_prefix(const TrackedFile& file, const FileVersion& version);
 // For a `file` that starts with the records of `version`, and may or may not be the same file.
 [[noreturn]] void refuse_longer_file(const TrackedFile& file, const FileVersion& version,
                                      const std::string& stored_path);

@@ -33,18 +33,34 @@ void add_records(FileRecords& records, size_t count, BlockChecksums checksums) {
   std::atomic_ref(records.checksum) += checksums.keyed_checksum;
 }
 
-// `checksums` are those of all columns.
-void add_block(TrackedFile& file, Block& block, BlockChecksums checksums, const ChecksumKey& key) {
-  add_records(file.records, block.get_row_count(), checksums);
-  const size_t word_count = file.records.word_count;
-  if (file.is_retraction() || (block.get_row_count() > 0 && *block.get_words(word_count - 1) == 0)) {
-    NegatedView view(block, word_count);
-    std::atomic_ref(file.records.negated_count) += block.get_row_count();
-    std::atomic_ref(file.records.negated_checksum) += compute_keyed_checksum(view, word_count, key);
+bool has_value_in_all_rows(Block& block, size_t first_word, std::span<const Word> value) {
+  for (size_t index = 0; index < value.size(); ++index) {
+    const std::span words(block.get_words(first_word + index), block.get_row_count());
+    if (std::ranges::any_of(words, [&](Word word) { return word != value[index]; })) return false;
   }
-  for (FileRecords& records : file.earlier_records) {
+  return true;
+}
+
+void add_negated_records(FileRecords& records, Block& block, const ChecksumKey& key) {
+  EarlierSchemaView view(block, records.word_count);
+  NegatedView negated_view(view, records.word_count);
+  std::atomic_ref(records.negated_count) += block.get_row_count();
+  std::atomic_ref(records.negated_checksum) += compute_keyed_checksum(negated_view, records.word_count, key);
+}
+
+// `checksums` are those of all columns.
+void add_block(TrackedFile& file, Block& block, BlockChecksums checksums, const Schema& schema,
+               const ChecksumKey& key) {
+  add_records(file.records, block.get_row_count(), checksums);
+  bool may_cancel_file =
+      file.is_retraction() || (block.get_row_count() > 0 && *block.get_words(file.records.word_count - 1) == 0);
+  if (may_cancel_file) add_negated_records(file.records, block, key);
+  for (FileRecords& records : file.earlier_records | std::views::reverse) {
     EarlierSchemaView view(block, records.word_count);
     add_records(records, block.get_row_count(), compute_block_checksums(view, records.word_count, key));
+    may_cancel_file = may_cancel_file && has_value_in_all_rows(block, records.word_count - 1,
+                                                               schema.default_values[records.added_column_count]);
+    if (may_cancel_file) add_negated_records(records, block, key);
   }
 }
 
@@ -128,7 +144,7 @@ std::optional<InputReport> DigestingReader::read_new_records(
     const size_t row_count = block.get_row_count();
     const size_t stored_count = std::min<uint64_t>(row_count, file.stored_record_count - file.records.count);
     block.set_row_count(stored_count);
-    add_block(file, block, compute_checksums(block), key_);
+    add_block(file, block, compute_checksums(block), get_schema(), key_);
     has_changed_prefix |= file.records.count == file.stored_record_count &&
                           file.get_records(file.stored_added_column_count).checksum != file.stored_checksum;
     for (size_t word = 0; word < block.get_word_count(); ++word) {
@@ -144,7 +160,7 @@ std::optional<InputReport> DigestingReader::read_new_records(
   InputReport report = read_blocks(thread_count, [&](Block& block, size_t file_index) {
     TrackedFile& file = files_[file_index];
     if (std::atomic_ref(file.records.count) < file.stored_record_count) remove_stored_rows(file, block);
-    add_block(file, block, consume_block(block), key_);
+    add_block(file, block, consume_block(block), get_schema(), key_);
     const uint64_t total_count = record_count += block.get_row_count();
     const auto fraction = get_progress();
     progress_line.show_text(format_text("ingest: {}{} records, {:.1f}M/s",
@@ -162,6 +178,7 @@ std::optional<InputReport> DigestingReader::read_new_records(
     file.unterminated_text = read_unterminated_text(file);
     has_changed_prefix |= file.records.count < file.stored_record_count;
   }
+  report.end_records.clear();
   return has_changed_prefix ? std::nullopt : std::optional(std::move(report));
 }
 

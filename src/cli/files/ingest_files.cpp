@@ -107,6 +107,9 @@ class IngestAttempt {
   IngestProvenance describe_provenance(const RegistryView& registry) {
     IngestProvenance provenance{.files = list_digests(selection_.files),
                                 .timezone = selection_.options.values.timezone};
+    // The undo of the replaced ingest would otherwise remove the zone in which these files were read.
+    if (provenance.timezone.empty() && !request_.replaced_id.empty())
+      provenance.timezone = selection_.options.dataset_timezone;
     for (const auto& [id, name] : outcome_.report.exporter_names | std::views::take(kMaxReportedExporterCount))
       provenance.exporter_names.emplace(id, name.substr(0, kMaxReportedExporterSize));
     provenance.registry_entries = list_new_entries(selection_.files, registry, outcome_.batch_id);

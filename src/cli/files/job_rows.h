@@ -5,8 +5,8 @@
 
 namespace tercet {
 
-// These two print CSV, until the last row or until the reader closes its pipe. Otherwise they are read_stored_rows and
-// read_streamed_rows.
+// print_stored_rows and print_streamed_rows print CSV, until the last row or until the reader closes its pipe.
+// Otherwise they behave as read_stored_rows and read_streamed_rows.
 void print_stored_rows(ClusterClient& cluster, const std::string& job_id, std::optional<int64_t> submit_unix_ms);
 bool print_streamed_rows(ClusterClient& cluster, const std::string& batch_id);
 

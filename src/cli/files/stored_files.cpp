@@ -6,6 +6,7 @@
 #include "catalog/digest_name.h"
 #include "cli/files/file_comparison.h"
 #include "cli/files/ingest_digests.h"
+#include "cli/files/retractions.h"
 
 namespace tercet {
 namespace {
@@ -15,16 +16,15 @@ std::vector<TrackedFile> list_earlier_views(std::span<const TrackedFile> files) 
          std::ranges::to<std::vector>();
 }
 
-bool may_cancel_file(const FileRecords& records) { return records.count > 0 && records.negated_count == records.count; }
-
 void fetch_view_versions(std::span<const TrackedFile> files, RegistryView& registry) {
   std::vector<RegistryKey> keys = {make_text_sizes_key()};
+  std::set<RegistryKey> retraction_keys;
   for (const TrackedFile& file : files) {
     if (file.status) keys.push_back(file.make_path_key());
     if (file.status && file.records.count > 0) keys.push_back(file.make_first_record_key());
-    if (may_cancel_file(file.records))
-      keys.push_back(make_successor_key(file.records.count, file.records.negated_checksum));
+    retraction_keys.insert_range(list_retraction_keys(file.records));
   }
+  keys.append_range(retraction_keys);
   registry.fetch_entries(keys);
   keys.clear();
   for (const TrackedFile& file : files) {
@@ -67,44 +67,26 @@ std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const Regi
   return matches;
 }
 
-void fetch_retractions(std::span<const TrackedFile> files, RegistryView& registry) {
-  std::vector<RegistryKey> keys;
-  for (const TrackedFile& file : files) {
-    keys.push_back(make_retraction_key(file.records.count, file.records.checksum));
+// Fetches the retractions of `files` and of their predecessors, and sets `predecessor_retraction_ids`.
+void find_predecessor_retractions(std::span<TrackedFile> files, RegistryView& registry) {
+  for (const auto chunk : files | std::views::chunk(kMaxRegistryRequestSize)) {
+    std::vector<FileVersion> versions;
+    for (const TrackedFile& file : chunk) {
+      for (size_t count = 0; count <= file.records.added_column_count; ++count)
+        versions.push_back(file.get_records(count).make_version());
+      for (const auto& [version, is_undone] : list_predecessors(file, registry)) versions.push_back(version.value());
+    }
+    fetch_retractions(versions, registry);
+  }
+  for (TrackedFile& file : files) {
+    file.predecessor_retraction_ids.clear();
     for (const auto& [version, is_undone] : list_predecessors(file, registry))
-      keys.push_back(make_retraction_key(version.value().record_count, version.value().checksum));
+      file.predecessor_retraction_ids.insert_range(list_retraction_ids(version.value(), registry));
   }
-  registry.fetch_entries(keys);
 }
 
-// Returns whether one file has cancelled all records of `version`. It is false without fetch_retractions.
 bool is_retracted(const FileVersion& version, const RegistryView& registry) {
-  return has_live_retraction(make_retraction_key(version.record_count, version.checksum), registry);
-}
-
-bool may_have_live_records(const RegistryMatch* match) {
-  return match != nullptr && (!match->is_undone || match->version.value().is_appended);
-}
-
-// Returns the ID of the ingest that cancelled an earlier version of `file`.
-std::optional<std::string> find_predecessor_retraction(const TrackedFile& file, const RegistryView& registry) {
-  for (const auto& [version, is_undone] : list_predecessors(file, registry)) {
-    const RegistryKey key = make_retraction_key(version.value().record_count, version.value().checksum);
-    if (has_live_retraction(key, registry)) return registry.find_entry(key)->version.value().ingest_id;
-  }
-  return std::nullopt;
-}
-
-// Returns whether `file` cancels the next version of a retracted file, and so continues no earlier retraction.
-bool cancels_successor(const TrackedFile& file, const RegistryView& registry) {
-  if (!may_cancel_file(file.records)) return false;
-  const RegistryMatch* successor =
-      registry.find_entry(make_successor_key(file.records.count, file.records.negated_checksum));
-  if (successor == nullptr || successor->is_undone) return false;
-  // A later retraction from this path may have cancelled some records of the successor.
-  const RegistryMatch* previous = registry.find_entry(file.make_path_key());
-  return !may_have_live_records(previous) ||
-         previous->version.value().ingest_id == successor->version.value().ingest_id;
+  return !list_retraction_ids(version, registry).empty();
 }
 
 bool has_same_records(const TrackedFile& file, const FileVersion& version) {
@@ -134,7 +116,7 @@ void check_first_rows_are_new(std::span<const TrackedFile* const> files, Registr
 }
 
 // For a `file` that starts with no file of the registry. Returns an untracked file with which it starts.
-std::optional<RegistryMatch> check_unmatched_file(const TrackedFile& file, RegistryView& registry, bool includes_undone,
+std::optional<RegistryMatch> check_unmatched_file(TrackedFile& file, RegistryView& registry, bool skips_stored_files,
                                                   const InputOptions& options, size_t thread_count) {
   const RegistryMatch* match = registry.find_entry(file.make_path_key());
   if (may_have_live_records(match) && !has_same_records(file, *match->version) &&
@@ -142,7 +124,9 @@ std::optional<RegistryMatch> check_unmatched_file(const TrackedFile& file, Regis
     check_file_not_edited(file, *match->version, options, thread_count);
   const UntrackedFiles& untracked_files = registry.fetch_untracked_files();
   for (size_t count = 0; !untracked_files.empty() && count <= file.records.added_column_count; ++count) {
-    if (auto prefix = find_untracked_prefix(file.make_view(count), registry, includes_undone, options)) return prefix;
+    TrackedFile view = file.make_view(count);
+    if (auto prefix = find_untracked_prefix(view, registry, skips_stored_files, options)) return prefix;
+    file.predecessor_retraction_ids = std::move(view.predecessor_retraction_ids);
   }
   return std::nullopt;
 }
@@ -201,12 +185,14 @@ void find_stored_records(std::span<TrackedFile> files, RegistryView& registry, c
     std::vector<const TrackedFile*>& shorter_files = unstored_files[file->records.first_checksum];
     check_not_prefixes(shorter_files, *file, options);
     std::optional<RegistryMatch> prefix = find_stored_prefix(*file, list_predecessors(*file, registry), options);
-    if (!prefix) prefix = check_unmatched_file(*file, registry, /*includes_undone=*/true, options, thread_count);
+    if (!prefix) prefix = check_unmatched_file(*file, registry, /*skips_stored_files=*/true, options, thread_count);
     if (!prefix) {
       shorter_files.push_back(file);
       new_files.push_back(file);
       continue;
     }
+    if (!prefix->is_undone && is_retracted(prefix->version.value(), registry))
+      refuse_retracted_prefix(*file, *prefix->version);
     if (is_unchanged_at_own_path(prefix->version.value()))
       refuse_longer_file(*file, *prefix->version, prefix->version->path);
     file->stored_record_count = prefix->version->record_count;
@@ -374,16 +360,17 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
                                [&](const RegistryMatch& match) { return is_overtaken(file, match.version.value()); });
   });
   for (const TrackedFile& file : files) check_not_partial_copy(file, registry, unchanged_files, options);
+  find_predecessor_retractions(files, registry);
   find_stored_records(files, registry, options, thread_count);
   return entries | std::views::values | std::ranges::to<std::vector>();
 }
 
-void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& registry, const InputOptions& options,
+void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options,
                            size_t thread_count) {
   fetch_versions(files, registry);
-  fetch_retractions(files, registry);
+  find_predecessor_retractions(files, registry);
   std::vector<const TrackedFile*> new_files;
-  for (const TrackedFile& file : files) {
+  for (TrackedFile& file : files) {
     if (!file.status || file.records.count == 0 || cancels_successor(file, registry)) continue;
     std::vector<RegistryMatch> predecessors = list_predecessors(file, registry);
     for (const auto& [version, is_undone] : predecessors) {
@@ -401,16 +388,18 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
       return !version.is_appended && (match.is_undone || has_same_length || has_same_records(file, version));
     });
     std::optional<RegistryMatch> prefix = find_stored_prefix(file, std::move(predecessors), options);
-    if (!prefix) prefix = check_unmatched_file(file, registry, /*includes_undone=*/false, options, thread_count);
+    if (!prefix) prefix = check_unmatched_file(file, registry, /*skips_stored_files=*/false, options, thread_count);
     if (prefix) {
       if (is_unchanged_at_own_path(prefix->version.value()))
         refuse_longer_file(file, *prefix->version, prefix->version->path);
       throw_error(ErrorCode::kInvalidInput,
-                  "{} has grown: its first {} records were stored by {}, so nothing is stored; pass --skip-stored to "
-                  "store only the new records, or if {}, ingest it alone with a new --batch-id",
+                  "{} has grown: its first {} records were stored by {}, so nothing is stored; if {}, ingest it alone "
+                  "with a new --batch-id, which stores all its records, and otherwise pass --skip-stored, which stores "
+                  "only the last {}",
                   file.input.path, prefix->version->record_count, describe_ingests(*prefix->version),
                   file.is_retraction() ? "those retractions were undone or their records were stored again"
-                                       : "all those batches were undone or retracted");
+                                       : "all those batches were undone or retracted",
+                  file.records.count - prefix->version->record_count);
     }
     new_files.push_back(&file);
   }
@@ -419,7 +408,7 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
 
 void mark_grown_files(std::span<TrackedFile> files, RegistryView& registry) {
   fetch_versions(files, registry);
-  fetch_retractions(files, registry);
+  find_predecessor_retractions(files, registry);
   for (TrackedFile& file : files) {
     file.may_have_grown = std::ranges::any_of(list_predecessors(file, registry), [&](const RegistryMatch& match) {
       const FileVersion& version = match.version.value();
@@ -432,24 +421,16 @@ void mark_grown_files(std::span<TrackedFile> files, RegistryView& registry) {
 
 std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const RegistryView& registry,
                                             const std::string& ingest_id) {
-  std::vector<RegistryEntry> entries;
+  std::vector<RegistryEntry> entries = list_retraction_entries(files, registry, ingest_id);
+  // A reallocation would be the client's memory peak. Unused capacity is never touched.
+  constexpr size_t kMaxEntriesPerFile = 6;
+  entries.reserve(entries.size() + kMaxEntriesPerFile * files.size());
   std::map<RegistryKey, FileVersion> latest_versions;  // By first record.
   std::set<uint32_t> text_sizes;
   for (const TrackedFile* file : sort_by_record_count(files)) {
-    const FileRecords& records = file->records;
-    if (may_cancel_file(records))
-      entries.push_back(
-          {make_retraction_key(records.count, records.negated_checksum), FileVersion{.ingest_id = ingest_id}});
-    if (const RegistryKey key = make_retraction_key(records.count, records.checksum);
-        has_live_retraction(key, registry))
-      entries.push_back({.key = key});
     entries.append_range(file->make_entries(ingest_id));
-    if (!file->status || records.count == 0) continue;
+    if (!file->status || file->records.count == 0) continue;
     const auto [key, version] = entries.back();
-    if (const auto retraction_id = find_predecessor_retraction(*file, registry);
-        retraction_id && !version.value().is_appended)
-      entries.push_back(
-          {make_successor_key(records.count, records.checksum), FileVersion{.ingest_id = *retraction_id}});
     if (const RegistryMatch* match = registry.find_stored_entry(key))
       latest_versions.try_emplace(key, match->version.value());
     FileVersion replaced = std::exchange(latest_versions[key], version.value());

@@ -18,7 +18,7 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
                                                const FileReader& read_new_files);
 
 // Requires that none of `files`, whose `records` are set, has grown from a file whose records the dataset has.
-void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& registry, const InputOptions& options,
+void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options,
                            size_t thread_count);
 // Sets `may_have_grown` instead, for an ingest that stores the whole files anyway.
 void mark_grown_files(std::span<TrackedFile> files, RegistryView& registry);

@@ -19,11 +19,6 @@ std::string shorten_path(const std::string& path) {
   return std::string(kEllipsis) + path.substr(path.size() - kMaxNameSize + kEllipsis.size());
 }
 
-// The texts of the keys are part of the stored format.
-RegistryKey hash_key_text(const std::string& text) {
-  return {hash_bytes(view_bytes(text), 0), hash_bytes(view_bytes(text), 1)};
-}
-
 Duration convert_to_duration(const timespec& time) {
   return std::chrono::seconds(time.tv_sec) +
          std::chrono::duration_cast<Duration>(std::chrono::nanoseconds(time.tv_nsec));
@@ -88,6 +83,10 @@ uint64_t hash_file_sample(const std::string& path, uint64_t size) {
   return hash_bytes(sample, hash);
 }
 
+RegistryKey hash_key_text(const std::string& text) {
+  return {hash_bytes(view_bytes(text), 0), hash_bytes(view_bytes(text), 1)};
+}
+
 RegistryKey make_text_sizes_key() { return hash_key_text("text sizes"); }
 
 RegistryKey make_sample_key(const FileVersion& version) {
@@ -96,14 +95,6 @@ RegistryKey make_sample_key(const FileVersion& version) {
   const std::span samples(version.record_samples);
   return hash_samples(version.first_record_checksum,
                       samples.first(std::min({sample_count, samples.size(), kMaxKeySampleCount})));
-}
-
-RegistryKey make_retraction_key(uint64_t record_count, uint64_t checksum) {
-  return hash_key_text(format_text("retraction {} {}", record_count, checksum));
-}
-
-RegistryKey make_successor_key(uint64_t record_count, uint64_t checksum) {
-  return hash_key_text(format_text("successor {} {}", record_count, checksum));
 }
 
 RegistryKey make_device_names_key() { return hash_key_text("device names"); }
@@ -159,20 +150,25 @@ std::vector<TrackedFile> TrackedFile::list_earlier_views() const {
   return views;
 }
 
+FileVersion FileRecords::make_version() const {
+  return {.added_column_count = added_column_count,
+          .record_count = count,
+          .checksum = checksum,
+          .first_record_checksum = first_checksum,
+          .last_record_checksum = last_checksum,
+          .record_samples = samples};
+}
+
 FileVersion TrackedFile::make_version(const std::string& ingest_id) const {
-  return {.added_column_count = records.added_column_count,
-          .record_count = records.count,
-          .checksum = records.checksum,
-          .first_record_checksum = records.first_checksum,
-          .last_record_checksum = records.last_checksum,
-          .record_samples = records.samples,
-          .size = status.value().size,
-          .sample_hash = sample_hash,
-          .status_hash = status.value().hash,
-          .ingest_id = ingest_id,
-          .is_size_exact = is_size_exact,
-          .is_last_record_complete = is_last_record_complete(),
-          .is_appended = stored_record_count > 0 || may_have_grown};
+  FileVersion version = records.make_version();
+  version.size = status.value().size;
+  version.sample_hash = sample_hash;
+  version.status_hash = status.value().hash;
+  version.ingest_id = ingest_id;
+  version.is_size_exact = is_size_exact;
+  version.is_last_record_complete = is_last_record_complete();
+  version.is_appended = is_appended();
+  return version;
 }
 
 std::vector<RegistryEntry> TrackedFile::make_entries(const std::string& ingest_id) const {

@@ -1,6 +1,8 @@
 // What identifies an input file in its dataset's file registry.
 #pragma once
 
+#include <set>
+
 #include "catalog/ingest_provenance.h"
 #include "formats/input/input_files.h"
 
@@ -20,9 +22,12 @@ struct FileRecords {
   uint64_t first_checksum = 0;
   uint64_t last_checksum = 0;
   std::vector<uint32_t> samples;  // See EndRecords::samples.
-  // Of the records with the opposite signs. Only a file that may cancel another has them for all its records.
+  // Of the records with the opposite signs. Only a file that may cancel another has them for all its records. For an
+  // earlier schema, that requires the default in each later column.
   uint64_t negated_count = 0;
   uint64_t negated_checksum = 0;
+
+  FileVersion make_version() const;  // Without the fields that describe a file's bytes or its ingest.
   bool operator==(const FileRecords&) const = default;
 };
 
@@ -38,15 +43,12 @@ std::optional<FileStatus> read_file_status(const std::string& path);
 // Hashes the start and the end of the first `size` bytes of a file. Returns 0 if it has fewer.
 uint64_t hash_file_sample(const std::string& path, uint64_t size);
 
+// The texts of the keys are part of the stored format.
+RegistryKey hash_key_text(const std::string& text);
 // The `record_samples` of this key's version are the sizes of the texts of all TrackedFile::make_text_key.
 RegistryKey make_text_sizes_key();
 // Has `version` once another file with the same first record is stored.
 RegistryKey make_sample_key(const FileVersion& version);
-// Has a version with the ID of the ingest that cancelled these records, unless they were stored again since.
-RegistryKey make_retraction_key(uint64_t record_count, uint64_t checksum);
-// Exists if these records were stored in full, as the next version of a retracted file. Its version has the ID of that
-// retraction.
-RegistryKey make_successor_key(uint64_t record_count, uint64_t checksum);
 // Each ingest that compares device names with its dataset's writes this key, and has it in its guard.
 RegistryKey make_device_names_key();
 
@@ -54,10 +56,10 @@ struct TrackedFile {
   // Reads the status, which must precede any reading of the content.
   TrackedFile(InputFile file, bool is_retraction);
 
-  // These two keys have no version. An entry says that all records of such a file are stored.
+  // The status and content keys have no version. An entry says that all records of such a file are stored.
   RegistryKey make_status_key() const;
   RegistryKey make_content_key() const;
-  // These two have the last version that was stored from this path, and with this first record.
+  // The path and first-record keys have the last version that was stored from this path, and with this first record.
   RegistryKey make_path_key() const;
   RegistryKey make_first_record_key() const;
   // Returns the keys of the other versions with which the file may start; see make_sample_key.
@@ -81,8 +83,9 @@ struct TrackedFile {
   bool has_changed() const;  // Since `status` was read.
 
   bool is_retraction() const { return identity.starts_with('-'); }
+  bool is_appended() const { return stored_record_count > 0 || may_have_grown; }
   bool is_last_record_complete() const { return is_size_exact && has_terminator; }
-  // These two omit a last record that may be incomplete.
+  // The get_complete_* methods omit a last record that may be incomplete.
   uint64_t get_complete_record_count() const { return records.count - (is_last_record_complete() ? 0 : 1); }
   uint64_t get_complete_checksum() const {
     return records.checksum - (is_last_record_complete() ? 0 : records.last_checksum);
@@ -104,6 +107,7 @@ struct TrackedFile {
   uint64_t stored_checksum = 0;
   uint32_t stored_added_column_count = 0;
   bool may_have_grown = false;  // All records are stored now, although an earlier ingest may have the first ones.
+  std::set<std::string> predecessor_retraction_ids;  // Of the ingests that cancelled its earlier versions.
 };
 
 // Sets `sample_hash` and `has_terminator`, which must precede the reading of the records.

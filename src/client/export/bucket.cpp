@@ -112,11 +112,14 @@ class ExportBucket final : public ExportStore {
       verify_lock();
       remove_other_areas(objects, /*removes_assemblies=*/true);
       replace_objects(*assembly, objects);
-    } else if (!is_own_manifest(read_manifest())) {
+      evaluate_failpoint("export.after_manifest");
+      verify_lock();
+      area_.remove_assembly();
+    } else if (is_own_manifest(read_manifest())) {
+      remove_staging();
+    } else {
       throw_error(ErrorCode::kIo, "{} is missing", (staging_ / kAssemblyName).native());
     }
-    evaluate_failpoint("export.after_manifest");
-    remove_staging();
   }
 
   void remove_staging() const override {
@@ -134,7 +137,7 @@ class ExportBucket final : public ExportStore {
     return client_.read_object(directory_ / name).value_or(ObjectContent()).bytes;
   }
 
-  // These two spare the request for an object that `objects` lacks.
+  // The read_listed_* methods spare the request for an object that `objects` lacks.
   std::string read_listed_text(const ObjectListing& objects, std::string_view name) const {
     return objects.contains(std::string(name)) ? read_text(name) : "";
   }
@@ -253,8 +256,12 @@ class ExportBucket final : public ExportStore {
     evaluate_failpoint("export.before_object_deletion");
     verify_lock();
     client_.delete_objects(obsolete_urls);
+    // MinIO's listing of even one page is no snapshot. The removal of the staged files overlaps with the wait.
+    const Clock::time_point grace_end_time = Clock::now() + kListingGracePeriod;
+    area_.remove_staged_files();
     if (!needs_markers) return;
-    std::this_thread::sleep_for(kListingGracePeriod);  // MinIO's listing of even one page is no snapshot.
+    evaluate_failpoint("export.before_grace_period");
+    std::this_thread::sleep_until(grace_end_time);
     verify_lock();
     client_.delete_objects(other_marker_urls);
     client_.delete_objects({first_marker_url});

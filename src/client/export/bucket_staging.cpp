@@ -68,7 +68,7 @@ class BucketStager final : public PartStager {
   void remove_late_writes() const {
     if (staging_.has_area()) return;
     for (const ObjectUpload& upload : uploads_) get_object_client().abort_uploads(upload.url);
-    staging_.remove_area();
+    staging_.remove_staged_files();
   }
 
   BucketStaging staging_;
@@ -88,10 +88,17 @@ void BucketStaging::create_area() const {
 bool BucketStaging::has_area() const { return get_object_client().find_object(url_ / kIdName).has_value(); }
 
 void BucketStaging::remove_area() const {
+  remove_assembly();
+  remove_staged_files();
+}
+
+void BucketStaging::remove_assembly() const { get_object_client().delete_objects({url_ / kAssemblyName}); }
+
+void BucketStaging::remove_staged_files() const {
   ObjectClient& client = get_object_client();
-  client.delete_objects({url_ / kIdName, url_ / kAssemblyName});
-  const std::vector urls(std::from_range,
-                         client.list_objects(url_ / "", SIZE_MAX) | std::views::transform(&ObjectInfo::url));
+  client.delete_objects({url_ / kIdName});
+  std::vector urls(std::from_range, client.list_objects(url_ / "", SIZE_MAX) | std::views::transform(&ObjectInfo::url));
+  std::erase(urls, (url_ / kAssemblyName).native());
   const std::string prefix = url_ / kUploadsPrefix;
   run_object_requests(urls.size(), [&](size_t index) {
     if (!urls[index].starts_with(prefix)) return;

@@ -13,7 +13,7 @@
 
 namespace tercet {
 
-// These two are stored; see docs/formats.md.
+// StagedUploads and BucketAssembly are stored; see docs/internals/formats.md.
 struct StagedUploads {
   static constexpr FeatureVersion kSinceVersion = 6;
   uint32_t index = 0;
@@ -37,6 +37,9 @@ class BucketStaging {
   bool has_area() const;
   // Aborts the recorded uploads, and deletes every object.
   void remove_area() const;
+  // Like remove_area, but keeps the assembly, from which a repeat finishes an interrupted publication.
+  void remove_staged_files() const;
+  void remove_assembly() const;
 
   // `url` is below the export's directory.
   ObjectUpload create_upload(const std::string& url) const;

@@ -18,6 +18,9 @@ constexpr Duration kDirectoryActionTimeout = 60s;
 constexpr Duration kPingInterval = 1s;
 // After a failure, an exporter is used during this time only if every exporter has failed.
 constexpr Duration kExporterAvoidanceTime = 10s;
+// No part is dispatched during a ping.
+constexpr Duration kAbsencePingTimeout = 200ms;
+constexpr Duration kAbsencePingInterval = 4s;
 constexpr size_t kMaxCallThreadCount = 64;
 constexpr Duration kLeaseRenewalInterval = 2s;
 
@@ -257,7 +260,7 @@ std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& targ
       site.inventory = action == DirectoryAction::kLock
                            ? wait_for_lease(rpc_client_, exporter.address, request, lease_timeout, has_failed)
                            : call_directory_action(rpc_client_, exporter.address, request);
-      exporter.timeout_time = Clock::time_point::min();
+      record_answer(exporter);
     } catch (const Error& error) {
       if (!is_exporter_unavailable(error)) {
         has_failed = true;
@@ -275,6 +278,29 @@ std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& targ
     return true;
   });
   return sites;
+}
+
+void ExportDispatcher::record_answer(Exporter& exporter) {
+  if (std::exchange(exporter.timeout_time, Clock::time_point::min()) != Clock::time_point::min())
+    ++exporter_return_count_;
+}
+
+uint64_t ExportDispatcher::count_exporter_returns() {
+  if (Clock::now() < next_ping_time_) return exporter_return_count_;
+  std::vector<Exporter*> absent_exporters;
+  for (const auto& [machine, exporter] : exporters_) {
+    if (exporter->timeout_time != Clock::time_point::min()) absent_exporters.push_back(exporter.get());
+  }
+  run_for_each_index(absent_exporters.size(), [&](size_t index) {
+    try {
+      rpc_client_.call_method(absent_exporters[index]->address, PingExporterRequest{}, {kAbsencePingTimeout});
+      record_answer(*absent_exporters[index]);
+    } catch (const Error& error) {
+      if (!is_exporter_unavailable(error)) throw;
+    }
+  });
+  next_ping_time_ = Clock::now() + kAbsencePingInterval;
+  return exporter_return_count_;
 }
 
 std::vector<DirectorySite> ExportDispatcher::prepare_sites(const ExportTarget& target) {

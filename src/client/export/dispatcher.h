@@ -33,6 +33,8 @@ class ExportDispatcher {
   // Like list_sites, and holds the exporters' leases until unlock_sites, which must follow even if this throws.
   std::vector<DirectorySite> lock_sites(const ExportTarget& target);
   void unlock_sites(const ExportTarget& target) noexcept;
+  // Returns how often an exporter has answered again after it failed in list_sites. It pings those from time to time.
+  uint64_t count_exporter_returns();
   // Applies one request to each site, in parallel. Throws kUnavailable if an exporter does not answer.
   void apply_actions(std::span<const DirectorySite> sites,
                      const std::function<ExportDirectoryRequest(const DirectorySite&)>& make_request);
@@ -60,6 +62,7 @@ class ExportDispatcher {
   // Returns that of a merge's kept file, and tells the task where its late rows are.
   Exporter* route_merge(PartTask& task);
   void poll_exporter(Exporter& exporter, const std::stop_token& stop_token);
+  void record_answer(Exporter& exporter);
   void record_outcome(PartOutcome outcome);
   void renew_leases(const std::stop_token& stop_token);
 
@@ -67,6 +70,8 @@ class ExportDispatcher {
   std::map<uint64_t, RunningTask> running_tasks_;
   std::map<std::string, Clock::time_point> failure_times_;  // The latest, by worker or exporter address.
   std::map<std::string, size_t> submitted_counts_;          // By worker address.
+  std::atomic<uint64_t> exporter_return_count_ = 0;
+  Clock::time_point next_ping_time_;
   std::mutex mutex_;  // Guards `outcomes_`, `lease_owner_ids_` and the exporters' queues.
   std::condition_variable outcome_condition_;
   std::vector<PartOutcome> outcomes_;

@@ -146,6 +146,7 @@ void JobExport::open_directory(const PartListing& job) {
 void JobExport::update_job(const PartListing& job) {
   if (output_error_) throw Error(*output_error_);
   part_count_ = job.part_count;
+  has_retained_input_ = job.has_retained_input;
   check_input(part_count_ <= kMaxPartCount, "part_count={} exceeds the limit of {}", part_count_, kMaxPartCount);
   if (!is_locked_) open_directory(job);
   if (job.reuse && !merges_)
@@ -197,6 +198,7 @@ void JobExport::record_stall(std::string reason) {
 }
 
 std::vector<DirectorySite> JobExport::verify_staged_parts() {
+  if (!has_retained_input_) exporter_return_count_ = dispatcher_.count_exporter_returns();
   std::vector<DirectorySite> sites = dispatcher_.prepare_sites(target_);
   composed_manifest_ = sites[0].inventory.generations.contains(target_.export_id)
                            ? open_export_store(target_)->read_own_manifest()
@@ -217,9 +219,21 @@ std::vector<DirectorySite> JobExport::verify_staged_parts() {
   return sites;
 }
 
+void JobExport::find_returned_parts() {
+  const uint64_t return_count = dispatcher_.count_exporter_returns();
+  if (std::exchange(exporter_return_count_, return_count) == return_count) return;
+  const std::vector<DirectorySite> sites = dispatcher_.prepare_sites(target_);
+  for (const auto& [index, site_index] : locate_parts(sites)) {
+    const PartFiles& files = sites[site_index].inventory.parts.at(index);
+    if (index < part_count_) parts_.add_returned_part(index, sum_part_files(files, &PartFile::record_count));
+  }
+}
+
 void JobExport::append_reports(const std::string& job_id, uint64_t epoch, PartExchangeRequest& request) {
+  if (exporter_return_count_ && !is_publishing() && !are_all_parts_staged()) find_returned_parts();
   // The last acknowledgement lets the workers delete the shuffle, after which a lost part costs another scan.
-  if (has_remote_parts_ && !is_publishing() && are_all_parts_staged() && parts_.has_unacknowledged_parts())
+  if (has_retained_input_ && has_remote_parts_ && !is_publishing() && are_all_parts_staged() &&
+      parts_.has_unacknowledged_parts())
     verify_staged_parts();
   parts_.append_reports(job_id, epoch, request);
   if (merges_ && !merges_->get_lost_days().empty())

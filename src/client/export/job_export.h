@@ -61,6 +61,8 @@ class JobExport {
   void stop_tasks();
   // Returns the directories, after setting each part's state by whether one of them has it.
   std::vector<DirectorySite> verify_staged_parts();
+  // Takes the missing parts from the machines that have returned since verify_staged_parts.
+  void find_returned_parts();
   void record_stall(std::string reason);
 
   ExportDispatcher& dispatcher_;
@@ -74,8 +76,10 @@ class JobExport {
   std::string directory_id_;
   PartTracker parts_;
   std::optional<MergeScheduler> merges_;  // Of an incremental export.
-  Json composed_manifest_;         // Of an incremental export that verify_staged_parts has found complete, or null.
-  bool has_remote_parts_ = false;  // Whether a part is staged in a directory that the client does not see.
+  Json composed_manifest_;          // Of an incremental export that verify_staged_parts has found complete, or null.
+  bool has_remote_parts_ = false;   // Whether a part is staged in a directory that the client does not see.
+  bool has_retained_input_ = true;  // See PartListing.
+  std::optional<uint64_t> exporter_return_count_;  // The dispatcher's, when the directories were last read.
 
   std::optional<Error> output_error_;
   // The times of the first and the latest of consecutive retryable failures, and the latest one's description.

@@ -1,7 +1,8 @@
 // Detects whether a reader may be expanding a pattern in an export's directory, so that only then an exchange waits.
 //
 // Such a reader lists a directory that contains partitions, which sets that directory's access time. The export's own
-// listings do not. Wherever that evidence is unavailable, a reader is assumed. See journal/export-pattern-readers.md.
+// listings do not. Wherever that evidence is unavailable, a reader is assumed. See
+// journal/design/export-pattern-readers.md.
 #pragma once
 
 #include "base/file.h"

@@ -8,9 +8,6 @@
 namespace tercet {
 namespace {
 
-// A repair scans the input again, so a machine that may be restarting gets about as long as that would take.
-constexpr double kAbsenceShare = 0.05;
-constexpr double kMinAbsenceSeconds = 15;
 constexpr Duration kAbsencePollInterval = 500ms;
 
 }  // namespace
@@ -20,7 +17,7 @@ LossCheck::LossCheck(ExportDispatcher& dispatcher, std::map<std::string, double>
       down_seconds_(std::move(down_seconds)),
       timeout_seconds_(evaluate_failpoint("export.expire_absence")
                            ? 0
-                           : std::max(kMinAbsenceSeconds, kAbsenceShare * export_seconds)) {}
+                           : std::max(kMinMachineAbsenceSeconds, kMachineAbsenceShare * export_seconds)) {}
 
 bool LossCheck::has_lost_parts(const ExportTarget& target) {
   const Json manifest = open_export_store(target)->read_own_manifest();

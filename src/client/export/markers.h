@@ -3,7 +3,7 @@
 // Such a reader lists and checks the files in many system calls, and skips what is missing. So each directory that it
 // can list gets a marker and the new export's names, kListingGracePeriod before the markers disappear. A reader that
 // lists and checks the files within that time either sees a marker, or sees one whole export. See
-// journal/export-pattern-readers.md.
+// journal/design/export-pattern-readers.md.
 #pragma once
 
 #include <set>

@@ -63,6 +63,12 @@ void PartTracker::add_staged_part(uint32_t index, uint64_t record_count) {
   apply_event(index, PartEvent::kStaged);
 }
 
+void PartTracker::add_returned_part(uint32_t index, uint64_t record_count) {
+  if (parts_[index].state != PartState::kWaiting) return;
+  add_staged_part(index, record_count);
+  returned_indexes_.push_back(index);
+}
+
 void PartTracker::start_task(uint32_t index, uint64_t task_id) {
   apply_event(index, PartEvent::kStarted);
   parts_.at(index).task_id = task_id;
@@ -104,6 +110,9 @@ void PartTracker::append_reports(const std::string& job_id, uint64_t epoch, Part
   for (const uint32_t index : std::exchange(lost_indexes_, {})) {
     if (parts_.at(index).state == PartState::kLost) request.unreadable.push_back({job_id, index});
     apply_event(index, PartEvent::kReported);
+  }
+  for (const uint32_t index : std::exchange(returned_indexes_, {})) {
+    if (parts_.at(index).state == PartState::kStaged) request.exported.push_back({job_id, index});
   }
   for (auto entry = parts_.lower_bound(announced_part_count_);
        entry != parts_.end() && entry->first < scheduled_part_count_; ++entry) {

@@ -25,6 +25,8 @@ class PartTracker {
   void add_staged_part(uint32_t index, uint64_t record_count);
   void record_missing_file(uint32_t index) { apply_event(index, PartEvent::kFileMissing); }
 
+  // For a part that was reported as lost, and whose file exists after all. The leader then need not compute it.
+  void add_returned_part(uint32_t index, uint64_t record_count);
   void start_task(uint32_t index, uint64_t task_id);
   // Forgets the task, and returns its part unless the task is unknown or obsolete.
   std::optional<uint32_t> take_task(uint64_t task_id);
@@ -57,6 +59,7 @@ class PartTracker {
   std::map<uint32_t, Part> parts_;
   std::map<uint64_t, uint32_t> indexes_by_task_id_;
   std::vector<uint32_t> listed_indexes_;
+  std::vector<uint32_t> returned_indexes_;
   std::vector<uint32_t> lost_indexes_;
   uint32_t scheduled_part_count_ = 0;
   uint64_t epoch_ = 0;

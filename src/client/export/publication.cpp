@@ -88,7 +88,7 @@ void clear_exchange_path(const Path& directory) {
   } else if (std::error_code error; fs::exists(replaced, error)) {
     for (const std::string& name : list_kept_names(replaced)) {
       if (is_partition_of_only_parts(replaced / name)) continue;  // An interrupted removal has left it.
-      // An absent file has the earliest time.
+      // last_write_time returns the earliest time for an absent file, so a file that `directory` lacks is moved too.
       if (fs::last_write_time(replaced / name, error) > fs::last_write_time(directory / name, error))
         fs::rename(replaced / name, directory / name);
     }

@@ -1,4 +1,4 @@
-// An export's directory, in a file system or a bucket, and its steps of the protocol in docs/export.md. Each step is
+// An export's directory, in a file system or a bucket, and its steps of docs/internals/export-protocol.md. Each step is
 // idempotent, and at all times `_manifest.json` is absent or lists complete parts. Files that no export wrote are kept.
 #pragma once
 

@@ -28,7 +28,7 @@ ExportUpdates read_export_updates(BatchRun& batch) {
   return {batch.get_export_session().list_lost_parts(), batch.get_export_session().list_late_publications()};
 }
 
-// The caller of these six holds the table's lock.
+// The caller of a function that takes a JobEntry holds the table's lock.
 bool is_result_unverified(const JobEntry& job) {
   return job.lifecycle.has_ended() && job.report.contains(kVerificationErrorField);
 }

@@ -7,7 +7,7 @@
 
 namespace tercet {
 
-// These two apply to the evictable batches, and separately to all others.
+// The limits on batches and results apply to the evictable batches, and separately to all others.
 inline constexpr size_t kMaxKeptBatchCount = 20'000;
 inline constexpr uint64_t kMaxKeptResultBytes = 256 * kMiB;
 // Large tables of manifests have their own limit, so that they displace or block no batch without such tables.
@@ -25,7 +25,7 @@ struct RetentionDecision {
   std::vector<std::string> expired_ids;
   std::vector<int64_t> expired_submit_times;  // The submit_unix_ms of each.
   bool is_full = false;                       // Whether the batches that cannot be evicted exceed a limit.
-  bool has_too_many_tables = false;           // The same for kMaxKeptTableBytes.
+  bool has_too_many_tables = false;           // Like `is_full`, for kMaxKeptTableBytes.
   // The leader's memory for the ended batches that do not expire.
   uint64_t evictable_memory_bytes = 0;
   uint64_t retained_memory_bytes = 0;

@@ -58,7 +58,7 @@ class BatchRun {
   bool store_outcomes();
   // Lets a new leader inherit the measurements of a batch in which no job ends for a long time.
   void store_resource_seconds();
-  // The caller of these four holds the table's lock.
+  // The caller of the methods of this block holds the table's lock.
   void sample_resources();
   // Builds the final report of a job that has an outcome.
   JobRecord finalize_job(JobEntry& job);

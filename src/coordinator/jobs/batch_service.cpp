@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <list>
 #include <thread>
 
 #include "base/failpoint.h"
@@ -25,10 +24,6 @@ constexpr size_t kMaxRunningBatchCount = 1000;
 constexpr Duration kStopPollInterval = 200ms;
 // Loading a large ended batch can outlast a client's timeout, so the latest one stays in memory for the retry.
 constexpr size_t kMinCachedBatchBytes = 4 * kMiB;
-constexpr Duration kCachedBatchLifetime = 60s;
-// The evictable ended batches may take this fraction of the usable memory, and so may the others.
-constexpr uint64_t kRetentionMemoryDivisor = 3;
-constexpr size_t kEvictionsPerTransaction = 50;  // Each takes 2 of the 100 entries of a WriteBatch.
 
 void validate_batch_id(const std::string& id) {
   const auto is_allowed = [](unsigned char character) {
@@ -36,57 +31,6 @@ void validate_batch_id(const std::string& id) {
   };
   check_input(!id.empty() && id.size() <= kMaxBatchIdBytes && std::ranges::all_of(id, is_allowed),
               "batch ID \"{:.200}\" must have 1 to {} letters, digits or characters of ._:-", id, kMaxBatchIdBytes);
-}
-
-// Omits the datasets that did not exist at `sequence`, or can no longer be read as of it.
-DatasetSnapshots pin_readable_snapshots(StorageService& storage, const BatchSummary& summary) {
-  DatasetSnapshots snapshots;
-  for (const std::string& dataset : summary.held_datasets) {
-    try {
-      if (auto snapshot = storage.pin_snapshot(dataset, summary.sequence)) snapshots[dataset] = std::move(snapshot);
-    } catch (const Error& error) {  // A batch from a rolled-back etcd must not stop the leader.
-      spdlog::warn("snapshot_lost batch={} error={:?}", summary.id, std::string_view(error.what()));
-    }
-  }
-  return snapshots;
-}
-
-std::set<std::string> list_datasets(const Manifest& manifest) {
-  return {std::from_range, std::views::transform(manifest.jobs, &JobSpec::dataset)};
-}
-
-// A rerun repeats invalid jobs too, whose snapshots were not held. It fails only if no snapshot is readable.
-DatasetSnapshots pin_manifest_snapshots(StorageService& storage, const Manifest& manifest, uint64_t sequence) {
-  DatasetSnapshots snapshots;
-  std::optional<Error> conflict;
-  for (const std::string& dataset : list_datasets(manifest)) {
-    try {
-      if (auto snapshot = storage.pin_snapshot(dataset, sequence)) snapshots[dataset] = std::move(snapshot);
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kConflict) throw;
-      conflict = error;
-    }
-  }
-  if (conflict && snapshots.empty()) {
-    throw_error(ErrorCode::kConflict, "{}; `tercet batch rerun --current-data` reads a new snapshot", conflict->what());
-  }
-  return snapshots;
-}
-
-std::vector<std::string> list_unreadable_datasets(StorageService& storage, const Manifest& manifest,
-                                                  const DatasetSnapshots& snapshots, uint64_t latest_sequence) {
-  std::vector<std::string> datasets;
-  for (const std::string& dataset : list_datasets(manifest)) {
-    if (!snapshots.contains(dataset) && storage.pin_snapshot(dataset, latest_sequence)) datasets.push_back(dataset);
-  }
-  return datasets;
-}
-
-SnapshotHolds hold_snapshots(StorageService& storage, const DatasetSnapshots& snapshots, uint64_t sequence) {
-  SnapshotHolds holds;
-  for (const auto& [dataset, snapshot] : snapshots)
-    holds.emplace_back(dataset, storage.hold_snapshot(dataset, sequence));
-  return holds;
 }
 
 bool is_equal_ignoring_key_order(const Json& left, const Json& right) {
@@ -124,7 +68,7 @@ BatchService::BatchService(const LeaderServices& services) : services_(services)
   }
   // The batches that had scratch space get it again.
   std::ranges::sort(summaries, {}, &BatchSummary::submit_unix_ms);
-  // Another failure would replace the record of the last one.
+  // The batch that caused the last memory failure goes first: a new failure would overwrite the record that names it.
   std::ranges::stable_partition(summaries, has_caused_memory_failure);
   for (BatchSummary& summary : summaries) restore_batch(std::move(summary));
   // Last, so that batches which ended after the admission of a resumed one do not abort it.
@@ -134,22 +78,6 @@ BatchService::BatchService(const LeaderServices& services) : services_(services)
 }
 
 bool BatchService::is_generation_outdated() const { return generation_ != services_.storage.get_generation(); }
-
-void BatchService::delete_outdated_batches() {
-  const std::scoped_lock generation_lock(generation_mutex_);
-  const uint64_t generation = services_.storage.get_generation();
-  if (generation == generation_) return;
-  while (true) {
-    std::unique_lock lock(mutex_);
-    if (entries_.empty()) break;
-    const auto [id, entry] = *entries_.begin();
-    lock.unlock();
-    if (entry.run) entry.run->cancel_jobs(std::nullopt);
-    delete_batch(id, std::nullopt);
-  }
-  store_.write_generation(generation);
-  generation_ = generation;
-}
 
 std::shared_ptr<BatchRun> BatchService::load_batch(const BatchSummary& summary) {
   check_load_memory(summary);
@@ -414,9 +342,11 @@ std::shared_ptr<BatchRun> BatchService::get_batch(const std::string& id) {
   cached->read_time = Clock::now();
   lock.unlock();
   evicted_batch.reset();
+  const auto handle =
+      std::make_shared<std::pair<LoadPermit, std::shared_ptr<CachedBatch>>>(acquire_load_permit(summary), cached);
   const std::scoped_lock load_lock(cached->mutex);
   if (!cached->run) cached->run = load_batch(summary);
-  return cached->run;
+  return {handle, cached->run.get()};
 }
 
 std::generator<const BatchSummary&> BatchService::list_batches() {
@@ -435,109 +365,6 @@ std::generator<const BatchSummary&> BatchService::list_batches() {
     const BatchSummary summary = entry->second.get_summary(entry->first);
     lock.unlock();
     co_yield summary;
-  }
-}
-
-void BatchService::delete_batch(const std::string& id, std::optional<int64_t> submit_unix_ms) {
-  const KeyedMutex::Lock batch_lock(batch_mutexes_, id);
-  if (prepare_deletion(id, submit_unix_ms)) commit_deletions({&id, 1});
-}
-
-bool BatchService::prepare_deletion(const std::string& id, std::optional<int64_t> submit_unix_ms) {
-  Entry entry;
-  {
-    const std::scoped_lock lock(mutex_);
-    if (!entries_.contains(id)) return false;
-    entry = entries_.at(id);
-  }
-  const BatchSummary summary = entry.get_summary(id);
-  if (submit_unix_ms && submit_unix_ms != summary.submit_unix_ms) return false;
-  if (summary.end_unix_ms == 0) throw_error(ErrorCode::kConflict, "batch \"{}\" is running; cancel it first", id);
-  delete_batch_outputs(services_.storage, id);
-  return true;
-}
-
-void BatchService::commit_deletions(std::span<const std::string> ids) {
-  std::map<std::string, Entry> deleted_entries;  // Keeps the snapshots until the locks are released.
-  store_.delete_batches(ids);
-  const std::scoped_lock listing_lock(listing_mutex_);
-  const std::scoped_lock lock(mutex_);
-  for (const std::string& id : ids) deleted_entries.insert(entries_.extract(id));
-}
-
-bool BatchService::owns_output(const std::string& id, JobIndex index) {
-  const std::scoped_lock lock(mutex_);
-  const auto entry = entries_.find(id);
-  return entry != entries_.end() &&
-         (entry->second.run || std::ranges::binary_search(entry->second.get_summary(id).output_jobs, index));
-}
-
-RetentionDecision BatchService::update_retention(int64_t retention_time) {
-  const uint64_t max_evictable_bytes =
-      std::min(get_usable_memory_bytes().value_or(UINT64_MAX) / kRetentionMemoryDivisor, get_evictable_memory_limit());
-  RetentionDecision decision = apply_retention(list_batches(), retention_time, max_evictable_bytes);
-  set_ended_batch_memory(decision.retained_memory_bytes, decision.evictable_memory_bytes);
-  const std::scoped_lock lock(mutex_);
-  is_retention_full_ = decision.is_full;
-  has_too_many_tables_ = decision.has_too_many_tables;
-  retained_memory_bytes_ = decision.retained_memory_bytes;
-  return decision;
-}
-
-void BatchService::evict_batches() {
-  while (true) {
-    const RetentionDecision decision = update_retention(services_.storage.get_retention_time());
-    const auto batches = std::views::zip(decision.expired_ids, decision.expired_submit_times);
-    for (const auto chunk : batches | std::views::chunk(kEvictionsPerTransaction)) {
-      std::list<KeyedMutex::Lock> locks;
-      std::vector<std::string> ids;
-      for (const auto& [id, submit_unix_ms] : chunk) {
-        if (locks.emplace_back(batch_mutexes_, id, std::try_to_lock).owns_key() && prepare_deletion(id, submit_unix_ms))
-          ids.push_back(id);
-      }
-      commit_deletions(ids);
-    }
-    if (decision.expired_ids.size() < kMaxExpiredCount) return;
-  }
-}
-
-void BatchService::discard_query(const std::string& id) {
-  decltype(entries_)::node_type entry;  // Keeps the snapshots until the locks are released.
-  const std::scoped_lock listing_lock(listing_mutex_);
-  const std::scoped_lock lock(mutex_);
-  entry = entries_.extract(id);
-}
-
-void BatchService::expire_batches() {
-  evaluate_failpoint("batch.before_expiry");
-  update_output_demand();
-  try {
-    delete_outdated_batches();
-    collect_outputs(services_.storage, std::bind_front(&BatchService::owns_output, this));
-  } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
-    spdlog::debug("collection_postponed error={:?}", std::string_view(error.what()));
-  }
-  const int64_t retention_time = services_.storage.get_retention_time();
-  const auto expire_batch = [&](const std::string& id, std::optional<int64_t> submit_unix_ms) {
-    try {
-      delete_batch(id, submit_unix_ms);
-    } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
-      spdlog::debug("expiry_postponed batch={} error={:?}", id, std::string_view(error.what()));
-    }
-  };
-  const RetentionDecision decision = update_retention(retention_time);
-  for (const auto& [id, submit_unix_ms] : std::views::zip(decision.expired_ids, decision.expired_submit_times))
-    expire_batch(id, submit_unix_ms);
-  for (const auto& [id, submit_unix_ms] : orphaned_ids_) expire_batch(id, submit_unix_ms);
-  // These two are destroyed after the lock is released.
-  std::vector<SnapshotHolds> released_holds;
-  std::vector<std::shared_ptr<CachedBatch>> evicted_batches;
-  const std::scoped_lock lock(mutex_);
-  for (auto& [id, entry] : entries_) {
-    if (!entry.run && !entry.holds.empty() && !holds_snapshot(entry.get_summary(id), retention_time))
-      released_holds.push_back(std::exchange(entry.holds, {}));
-    if (entry.cached && Clock::now() - entry.cached->read_time > kCachedBatchLifetime)
-      evicted_batches.push_back(std::move(entry.cached));
   }
 }
 

@@ -7,6 +7,7 @@
 #include "base/keyed_mutex.h"
 #include "coordinator/jobs/batch_retention.h"
 #include "coordinator/jobs/batch_run.h"
+#include "coordinator/jobs/batch_snapshots.h"
 #include "coordinator/jobs/packed_summary.h"
 #include "coordinator/space/disk_space_ledger.h"
 #include "coordinator/storage/job_gateway.h"
@@ -32,8 +33,6 @@ struct BatchRequest {
   std::optional<PreviousExports> previous_exports;  // Set by a client that can compose incremental exports.
 };
 
-using SnapshotHolds = std::vector<std::pair<std::string, std::shared_ptr<const uint64_t>>>;  // With dataset names.
-
 // The leader's batches: submission, lookup, resumption after a leader change, and expiry. Thread-safe; it lives as
 // long as the process.
 class BatchService final : public JobGateway {
@@ -49,7 +48,7 @@ class BatchService final : public JobGateway {
   // Idempotent: an existing batch with the same content is returned.
   SubmitResult submit_batch(BatchRequest request);
   bool has_batch(const std::string& id);
-  // Throws kNotFound.
+  // Throws kNotFound. The result may hold a LoadPermit, so the calling thread must release it.
   std::shared_ptr<BatchRun> get_batch(const std::string& id);
   // Yields by descending submit time and ID. Deletions and other listings wait until the generator is destroyed.
   std::generator<const BatchSummary&> list_batches();

@@ -24,10 +24,13 @@ Json describe_round(const BudgetRound& round, JobIndex job, int64_t submit_unix_
   size_t task_count = 0;
   size_t reported_count = 0;
   uint64_t provisional_bytes = 0;
-  for (const RoundStage& stage : round.stages) {
-    const StageMeasurement& measurement = stage.get_meter().get_measurement();
+  for (const RoundStage& stage : round.stages | std::views::take(round.window_count)) {
     task_count += stage.get_status().task_count;
     reported_count += stage.get_status().reported_count;
+  }
+  for (const RoundStage& stage : round.list_retry_stages()) total.retry_count += stage.get_status().repaired_count;
+  for (const RoundStage& stage : round.stages) {
+    const StageMeasurement& measurement = stage.get_meter().get_measurement();
     total.parameter_bytes += measurement.parameter_bytes / stage.get_jobs().size();
     total.report_bytes += measurement.report_bytes / stage.get_jobs().size();
     if (is_running) provisional_bytes += stage.get_meter().get_provisional_bytes(job);
@@ -146,7 +149,7 @@ double measure_job_progress(const JobEntry& job, Scheduler& scheduler) {
   double completed_round_count = 0;
   for (const auto& round : job.rounds) {
     if (counts_only_shuffles && !round->is_full_shuffle(job.spec.index)) continue;
-    for (const RoundStage& stage : round->stages)
+    for (const RoundStage& stage : round->stages | std::views::take(round->window_count))
       completed_round_count += stage.measure_progress(scheduler) / round->window_count;
   }
   const uint32_t round_count = counts_only_shuffles ? job.estimate.full_shuffle_count : job.estimate.planned_rounds;

@@ -1,4 +1,4 @@
-// What limited a batch. See journal/limiting-resource.md.
+// What limited a batch. See journal/design/limiting-resource.md.
 #pragma once
 
 #include <map>

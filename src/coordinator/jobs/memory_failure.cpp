@@ -19,7 +19,7 @@ Clock::time_point start_time;
 std::atomic<bool> has_served = false;
 std::string inherited_value;  // The variable's value at the start of the process.
 
-std::mutex footprint_mutex;                   // Guards the next two variables.
+std::mutex footprint_mutex;                   // Guards `footprints` and `environment_entry`.
 std::list<BatchFootprint::Entry> footprints;  // The newest first.
 std::array<char, 256> environment_entry;      // The environment refers to it, so that execv passes on its content.
 

@@ -19,9 +19,10 @@ constexpr uint64_t kMaxInteractiveBytesPerWorker = 8 * kMiB;
 // A checkpoint delays the next one by this time per attempt that it lists, which limits a plan to 400 KB/s in etcd.
 constexpr auto kCheckpointDelayPerAttempt = 50us;
 constexpr Duration kMaxCheckpointDelay = 500ms;
+constexpr double kMinLossReportWaitSeconds = 0.5;  // See kLossReportWaitShare.
 
-std::vector<uint32_t> compute_report_hashes(std::span<const Bytes> reports) {
-  return {std::from_range, std::views::transform(reports, compute_report_hash)};
+std::vector<uint32_t> compute_report_hashes(std::span<const Bytes> reports, ReportNormalizer normalize_report) {
+  return {std::from_range, std::views::transform(reports, std::bind_back(compute_report_hash, normalize_report))};
 }
 
 bool has_traffic(const StageMeasurement& checkpoint, uint64_t JobMeasurement::* field) {
@@ -94,17 +95,72 @@ void PlanRun::run_plan() {
   } catch (const std::exception& exception) {
     error = convert_exception(exception);
   }
+  evaluate_failpoint("plan.before_close");
   reuse_context_.reset();
   scheduler_.close_plan(id_);
   const OutcomeKind kind = error.get_code() == ErrorCode::kConflict ? OutcomeKind::kAborted : OutcomeKind::kFailed;
   for (const JobIndex index : plan_.jobs) {
     update_job(index, [&](JobEntry& job) {
+      if (job.parts) job.parts->set_publication_delayed(false);
       if (submission_.repair && job.parts) finish_repair(job);
       if (job.lifecycle.get_state() == JobState::kRunning) job.lifecycle.end_with_error(kind, error.what());
     });
   }
+  try {
+    if (recover_parts_) recover_lost_parts();
+  } catch (const std::exception& exception) {
+    const std::string message = format_text("its lost parts cannot be computed again: {}", exception.what());
+    for (const JobIndex index : plan_.jobs)
+      update_job(index, [&](JobEntry& job) { job.lifecycle.end_with_error(OutcomeKind::kAborted, message); });
+  }
   wait_until([&] { return have_all_jobs_ended(); });
   scheduler_.remove_plan(id_);
+}
+
+// An incremental sort is planned again instead, and stored parts have replicas.
+void PlanRun::set_part_recovery(PartRecoveryFunction function, bool publishes_together) {
+  if (!submission_.is_streaming || reuse_context_) return;
+  recover_parts_ = std::move(function);
+  publishes_together_ = publishes_together;
+}
+
+LostParts PlanRun::wait_for_lost_parts() {
+  const auto has_lost_parts = [&](JobIndex index) {
+    const JobEntry* job = find_active_job(index);
+    return job != nullptr && job->parts && !job->parts->get_lost_parts().empty();
+  };
+  const auto has_reported = [&](JobIndex index) { return has_lost_parts(index) || find_active_job(index) == nullptr; };
+  while (true) {
+    wait_until([&] { return have_all_jobs_ended() || std::ranges::any_of(plan_.jobs, has_lost_parts); });
+    if (evaluate_failpoint("plan.await_all_loss_reports"))
+      wait_until([&] { return std::ranges::all_of(plan_.jobs, has_reported); });
+    const std::chrono::duration<double> timeout(
+        std::max(kMinLossReportWaitSeconds, kLossReportWaitShare * table_->get_elapsed_seconds()));
+    table_->wait_until([&] { return std::ranges::all_of(plan_.jobs, has_reported); },
+                       Clock::now() + std::chrono::duration_cast<Duration>(timeout));
+    const auto lock = table_->lock_jobs();
+    LostParts lost_parts;
+    for (const JobIndex index : plan_.jobs | std::views::filter(has_lost_parts))
+      lost_parts[index].assign_range(find_job(index)->parts.value().get_lost_parts());
+    if (!lost_parts.empty() || have_all_jobs_ended()) return lost_parts;
+  }
+}
+
+void PlanRun::recover_lost_parts() {
+  // The stages of an earlier leader's recoveries restore their retry charges. The client reports what is still lost.
+  while (ledger_.find_result(parameter_hashes_.size()) != nullptr)
+    recover_parts_(*this, decode_message<LostParts>(record_decision({})));
+  for (LostParts lost_parts; !(lost_parts = wait_for_lost_parts()).empty();) {
+    evaluate_failpoint("plan.before_recovery");
+    record_decision([&] { return encode_message(lost_parts); });
+    const size_t earlier_scan_count = consumers_.size();
+    recover_parts_(*this, lost_parts);
+    spdlog::info("part_recovery_started plan={} job_count={} scan_count={}", id_, lost_parts.size(),
+                 consumers_.size() - earlier_scan_count);
+    for (const auto& [index, parts] : lost_parts)
+      update_job(index, [&](JobEntry& job) { job.parts.value().recompute_lost_parts(scheduler_, parts); });
+    evaluate_failpoint("plan.after_start_recovery");
+  }
 }
 
 JobEntry* PlanRun::find_job(JobIndex index) {
@@ -284,11 +340,27 @@ StageId PlanRun::define_scan(StageSpec stage) {
   return parameter_hashes_.size() - 1;
 }
 
+std::vector<uint32_t> PlanRun::list_recovered_report_hashes(const RoundSpec& round) const {
+  const auto lock = table_->lock_jobs();
+  std::vector<uint32_t> hashes(round.recovered_parts.size());
+  // The outputs of a task share its report, but a job that ended early lacks the later hashes.
+  for (const PartOutput& output : round.part_outputs) {
+    const JobEntry* job = table_->find_active_job(output.job);
+    if (job == nullptr || job->revision != revision_ || !job->parts) continue;
+    const std::vector<uint32_t>& job_hashes = submission_.repair
+                                                  ? submission_.repair->jobs.at(output.job).output.value().report_hashes
+                                                  : job->parts->get_report_hashes();
+    for (const auto& [hash, part] : std::views::zip(hashes, round.recovered_parts)) hash = job_hashes.at(part);
+  }
+  return hashes;
+}
+
 // Returns StageDefinition::report_hashes, from the ledger or from the job that is being repaired.
 std::vector<uint32_t> PlanRun::read_report_hashes(const RoundSpec& round, StageId id) const {
   if (const auto reports = ledger_.find_result(id) != nullptr ? ledger_.read_reports(id) : std::nullopt)
-    return compute_report_hashes(*reports);
+    return compute_report_hashes(*reports, round.normalize_report);
   const size_t task_count = round.task_parameters.size();
+  if (!round.recovered_parts.empty()) return list_recovered_report_hashes(round);
   for (const PartOutput& output : round.part_outputs) {
     if (!submission_.repair || !submission_.repair->jobs.contains(output.job)) continue;
     const std::span hashes = submission_.repair->jobs.at(output.job).output.value().report_hashes;
@@ -301,7 +373,7 @@ std::vector<uint32_t> PlanRun::read_report_hashes(const RoundSpec& round, StageI
 void PlanRun::record_report_hashes(StageId id, std::span<const Bytes> reports) {
   const auto lock = table_->lock_jobs();
   if (!submission_.is_streaming || !part_stages_.contains(id)) return;
-  const std::vector<uint32_t> hashes = compute_report_hashes(reports);
+  const std::vector<uint32_t> hashes = compute_report_hashes(reports, report_normalizers_.at(id));
   for (const auto& [index, stage] : part_stages_.at(id)) {
     if (JobEntry* job = find_active_job(index)) job->parts.value().set_report_hashes(stage.first_part_index, hashes);
   }
@@ -315,9 +387,10 @@ StageDefinition PlanRun::define_round_stage(RoundSpec& round) const {
   definition.jobs = round.jobs;
   definition.inputs = round.inputs;
   definition.first_partition = round.first_partition;
+  definition.normalize_report = round.normalize_report;
   if (!round.part_outputs.empty()) definition.report_hashes = read_report_hashes(round, definition.id);
   definition.task_parameters = std::move(round.task_parameters);
-  definition.is_repair = submission_.repair && !round.part_outputs.empty();
+  definition.is_repair = (submission_.repair && !round.part_outputs.empty()) || !round.recovered_parts.empty();
   definition.has_stored_reports = ledger_.find_result(definition.id) != nullptr || definition.is_repair;
   for (const PartOutput& output : round.part_outputs) {
     definition.parts.push_back({.job = output.job,
@@ -377,6 +450,11 @@ StageId PlanRun::start_counting_round(RoundSpec round) {
 }
 
 StageId PlanRun::start_round(RoundSpec round) {
+  if (const auto lock = table_->lock_jobs(); !round.recovered_parts.empty()) {
+    BudgetRound& budget_round = *latest_rounds_.at(round.jobs.at(0));
+    round.window_index = budget_round.stages.size();
+    if (submission_.repair && round.window_index == budget_round.window_count) budget_round.repair_stage_count = 1;
+  }
   if (sort_reuse_ && round.part_outputs.empty() && !std::exchange(has_count_window_, true))
     return start_counting_round(std::move(round));
   // Stands for job code that opens more rounds than it planned.
@@ -393,6 +471,7 @@ StageId PlanRun::start_round(RoundSpec round) {
   const StageId id = definition.id;
   parameter_hashes_.push_back(definition.parameter_hash);
   if (!round.has_part_checksums) appended_checksum_counts_[id] = round.part_outputs.size();
+  report_normalizers_[id] = round.normalize_report;
   for (const StageId input : round.inputs) consumers_[input].push_back(id);
   evaluate_failpoint("round.before_open");
   ledger_.open_stage(id, definition.parameter_hash);
@@ -417,12 +496,11 @@ void PlanRun::track_stage(const RoundSpec& round, const StageDefinition& definit
     for (const JobIndex index : round.jobs) latest_rounds_[index] = rounds_.back();
   }
   const std::shared_ptr<BudgetRound> budget_round = latest_rounds_[round.jobs.at(0)];
-  check_invariant(budget_round && budget_round->stages.size() == round.window_index &&
-                      round.window_index < budget_round->window_count &&
-                      std::ranges::all_of(
-                          round.jobs, [&](JobIndex job) { return latest_rounds_[job] == budget_round; }),
-                  "window_index={} of round \"{}\" does not continue its jobs' latest round", round.window_index,
-                  round.name);
+  check_invariant(
+      budget_round && budget_round->stages.size() == round.window_index &&
+          (round.window_index < budget_round->window_count) == round.recovered_parts.empty() &&
+          std::ranges::all_of(round.jobs, [&](JobIndex job) { return latest_rounds_[job] == budget_round; }),
+      "window_index={} of round \"{}\" does not continue its jobs' latest round", round.window_index, round.name);
   stages_[id] = &budget_round->stages.emplace_back(
       id_, id, round, StageMeter(round, ledger_.get_checkpoint(id), ledger_.find_result(id)));
   for (const JobIndex index : round.jobs) {
@@ -438,12 +516,19 @@ void PlanRun::track_stage(const RoundSpec& round, const StageDefinition& definit
                           .parameter_hash = definition.parameter_hash,
                           .output_index = static_cast<uint32_t>(output_index),
                           .first_part_index = output.first_part_index,
-                          .part_count = static_cast<uint32_t>(definition.task_parameters.size())};
+                          .part_count = static_cast<uint32_t>(definition.task_parameters.size()),
+                          .recovered_parts = round.recovered_parts};
     part_stages_[id][output.job] = stage;
     JobEntry* job = find_active_job(output.job);
     if (job == nullptr) continue;
     if (!job->parts) job->parts.emplace(output.layout, output.part_count > 0 ? output.part_count : stage.part_count);
     job->parts->add_stage(stage);
+    // The output of a job's only scan exists until the client has verified all its parts.
+    const bool has_several_scans =
+        first_part_inputs_.try_emplace(output.job, round.inputs).first->second != round.inputs;
+    const bool is_delayed = publishes_together_ && job->spec.deadline_seconds == 0;
+    job->parts->set_publication_delayed(is_delayed && round.recovered_parts.empty());
+    if (recover_parts_ && (submission_.repair || has_several_scans || is_delayed)) job->parts->defer_lost_parts();
   }
 }
 

@@ -20,7 +20,7 @@ class PlanRun final : public PlanContext {
   void set_disk_space_handler(DiskSpaceHandler handler) { disk_space_handler_ = std::move(handler); }
   // Returns when the outcomes of the plan's jobs are durable, and the scheduler has forgotten the plan.
   void run_plan();
-  // These four are for the batch's supervisor, which does not hold the table's lock.
+  // The methods of this block are for the batch's supervisor, which does not hold the table's lock.
   // Ends the jobs of failed stages, and cancels the work that only jobs with an outcome need.
   void check_stages();
   // Stores the measurements of full shuffles that have changed, and then grants the input permits that they list.
@@ -34,6 +34,7 @@ class PlanRun final : public PlanContext {
   std::optional<std::vector<Bytes>> wait_for_round(StageId round) override;
   void release_stage(StageId stage) override { scheduler_.release_stage(id_, stage); }
   void wait_for_release(StageId stage) override;
+  void set_part_recovery(PartRecoveryFunction function, bool publishes_together) override;
   ReuseContext& get_reuse_context() override {
     return reuse_context_ ? *reuse_context_ : PlanContext::get_reuse_context();
   }
@@ -49,6 +50,10 @@ class PlanRun final : public PlanContext {
   // Like JobTable::wait_until. Meanwhile it writes the checkpoints that tasks wait for, sooner than the supervisor
   // would.
   void wait_until(const std::function<bool()>& is_done);
+  // Passes the jobs' lost parts to `recover_parts_`, until all jobs have ended.
+  void recover_lost_parts();
+  // Returns nothing once all jobs have ended.
+  LostParts wait_for_lost_parts();
   // Returns the reports as the workers sent them.
   std::optional<std::vector<Bytes>> wait_for_reports(StageId round);
   // See ReuseContext. A decision takes a stage ID, and is stored as that stage's report.
@@ -62,7 +67,7 @@ class PlanRun final : public PlanContext {
   void update_job(JobIndex index, const std::function<void(JobEntry&)>& update);
 
   // The caller of these holds the table's lock.
-  // These two are like JobTable's, but also return nullptr for a job whose plan was replaced.
+  // find_job and find_active_job are like JobTable's, but also return nullptr for a job whose plan was replaced.
   JobEntry* find_job(JobIndex index);
   JobEntry* find_active_job(JobIndex index);
   // Returns whether `status` shows a failure, and a worker's memory cap is lower than the plan assumes.
@@ -73,6 +78,7 @@ class PlanRun final : public PlanContext {
   // Makes the checks that precede a job's success.
   void verify_completion(JobEntry& job);
   std::vector<uint32_t> read_report_hashes(const RoundSpec& round, StageId id) const;
+  std::vector<uint32_t> list_recovered_report_hashes(const RoundSpec& round) const;
   void record_report_hashes(StageId id, std::span<const Bytes> reports);
   void finish_repair(JobEntry& job);
   std::span<const JobIndex> get_dependent_jobs(const RoundStage& stage) const;
@@ -98,6 +104,10 @@ class PlanRun final : public PlanContext {
   std::vector<uint64_t> parameter_hashes_;  // By StageId.
   std::map<StageId, std::vector<StageId>> consumers_;
   std::map<StageId, size_t> appended_checksum_counts_;  // See AttemptStatus::report.
+  std::map<StageId, ReportNormalizer> report_normalizers_;
+  PartRecoveryFunction recover_parts_;
+  bool publishes_together_ = false;
+  std::map<JobIndex, std::vector<StageId>> first_part_inputs_;  // Those of each job's first stage with parts.
   bool is_opening_extra_round_ = false;
   std::optional<Clock::time_point> stall_time_;
   std::shared_ptr<std::atomic<bool>> has_permit_request_ = std::make_shared<std::atomic<bool>>();

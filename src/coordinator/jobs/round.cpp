@@ -67,9 +67,19 @@ size_t BudgetRound::count_probe_windows(JobIndex job) const {
   return std::ranges::find_if(stages, is_shuffle) - stages.begin();
 }
 
+uint64_t BudgetRound::measure_retry_stage_bytes(JobIndex job) const {
+  uint64_t size = 0;
+  for (const RoundStage& stage : list_retry_stages()) {
+    const auto& jobs = stage.get_meter().get_measurement().jobs;
+    if (jobs.contains(job)) size += jobs.at(job).transferred_bytes;
+  }
+  return size;
+}
+
 JobMeasurement BudgetRound::measure_job(JobIndex job) const {
   JobMeasurement total;
-  for (const RoundStage& stage : stages) {
+  total.retry_bytes = total.transferred_bytes = measure_retry_stage_bytes(job);
+  for (const RoundStage& stage : list_first_stages()) {
     const auto& jobs = stage.get_meter().get_measurement().jobs;
     if (jobs.contains(job)) add_measurement(total, jobs.at(job));
   }
@@ -78,11 +88,11 @@ JobMeasurement BudgetRound::measure_job(JobIndex job) const {
 
 uint64_t BudgetRound::count_repeated_shuffles(JobIndex job, uint64_t JobMeasurement::* repeated_bytes) const {
   if (!is_full_shuffle(job)) return 0;
-  uint64_t retry_bytes = 0;
+  uint64_t retry_bytes = measure_retry_stage_bytes(job);
   uint64_t input_bytes = 0;
   uint64_t measured_window_count = 0;
   const size_t probe_count = count_probe_windows(job);
-  for (const RoundStage& stage : stages | std::views::drop(probe_count)) {
+  for (const RoundStage& stage : list_first_stages() | std::views::drop(probe_count)) {
     const auto& jobs = stage.get_meter().get_measurement().jobs;
     if (!jobs.contains(job)) continue;
     retry_bytes += jobs.at(job).*repeated_bytes;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <ranges>
 
 #include "coordinator/jobs/stage_meter.h"
 
@@ -19,7 +20,7 @@ class RoundStage {
   const StageStatus& get_status() const { return status_; }
   const StageMeter& get_meter() const { return meter_; }
 
-  // These four need the plan to be in `scheduler`.
+  // The poll_* methods, measure_progress and confirm_checkpoint need the plan to be in `scheduler`.
   // Reads the status. The usage is large, so it is read only when it can affect a retry charge.
   void poll_status(Scheduler& scheduler);
   // Reads the status, and the usage if it has changed.
@@ -47,10 +48,16 @@ struct BudgetRound {
   uint32_t window_count = 1;
   std::deque<RoundStage> stages;  // Those that have started.
   int64_t open_unix_ms = get_unix_milliseconds();
+  // The stages after the windows recover lost parts. This many of them, in a repair, compute theirs for the first time.
+  uint32_t repair_stage_count = 0;
 
   bool is_full_shuffle(JobIndex job) const { return count_probe_windows(job) < stages.size(); }
   // Returns the number of stages before the first one that is a full shuffle for `job`.
   size_t count_probe_windows(JobIndex job) const;
+  // Returns the stages that repeat no other, and those whose whole traffic is a retry.
+  auto list_first_stages() const { return stages | std::views::take(window_count + repair_stage_count); }
+  auto list_retry_stages() const { return stages | std::views::drop(window_count + repair_stage_count); }
+  uint64_t measure_retry_stage_bytes(JobIndex job) const;
   // Returns the sum over the stages.
   JobMeasurement measure_job(JobIndex job) const;
   // Returns how often retries have repeated the round, if it is a full shuffle for `job`.

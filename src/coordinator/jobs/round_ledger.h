@@ -16,7 +16,7 @@ class RoundLedger {
   // writes none.
   RoundLedger(MetadataStore& store, std::string key_prefix, bool is_resumed, bool is_durable);
 
-  // These two are for the plan's own thread.
+  // open_stage and close_stage are for the plan's own thread.
   // Durable on return. Throws kConflict if the stage was opened before with another `parameter_hash`, and
   // kCancelled after close_ledger.
   void open_stage(StageId stage, uint64_t parameter_hash);
@@ -29,7 +29,7 @@ class RoundLedger {
   // Stores what stages have transferred so far, so that no restart resets a retry charge.
   // Does nothing after close_ledger.
   void write_checkpoints(std::span<const LedgerCheckpoint> checkpoints);
-  // These three return what earlier leaders stored. A plan's reports can exceed the memory cap together, so find_result
+  // This block reads what earlier leaders stored. A plan's reports can exceed the memory cap together, so find_result
   // omits them, and read_reports reads those of one stage that has a result.
   const StageResult* find_result(StageId stage) const;
   std::optional<std::vector<Bytes>> read_reports(StageId stage) const;

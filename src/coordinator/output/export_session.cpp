@@ -87,6 +87,7 @@ PartListing ExportSession::describe_job(const JobEntry& job, const std::set<std:
   listing.relay_address = services_.rpc_address;
   listing.part_count = job.parts->get_part_count();
   listing.scheduled_part_count = job.parts->count_scheduled_parts();
+  listing.has_retained_input = !job.parts->defers_lost_parts();
   if (listing.state == ExportState::kPublishing)
     listing.report_digest = compute_report_digest(job.parts->get_report_hashes());
   if (listing.part_count > 0 && client_tags.contains(get_listing_tag(listing))) return listing;
@@ -127,7 +128,7 @@ PartExchangeResponse ExportSession::exchange_parts(const PartExchangeRequest& re
       }
     }
     for (const PartReference& part : request.exported) {
-      if (const JobEntry* job = find_job(part)) job->parts->acknowledge_part(services_.scheduler, part.index);
+      if (JobEntry* job = find_job(part)) job->parts->acknowledge_part(services_.scheduler, part.index);
     }
     table_.get_signal()->notify_change();
   }

@@ -45,6 +45,7 @@ uint32_t PartTable::count_scheduled_parts() const {
 }
 
 void PartTable::add_stage(PartStage stage) {
+  if (!stage.recovered_parts.empty()) return recovery_stages_.push_back(std::move(stage));
   check_invariant(stage.first_part_index == count_scheduled_parts(), "stage {} has first_part_index={}; expected {}",
                   stage.stage, stage.first_part_index, count_scheduled_parts());
   stages_.push_back(std::move(stage));
@@ -88,30 +89,54 @@ ReadyPart PartTable::describe_part(uint32_t index, const SegmentInfo& info, std:
   return part;
 }
 
-const PartStage* PartTable::find_stage(uint32_t part_index) const {
-  if (part_index >= count_scheduled_parts()) return nullptr;
-  return &*std::prev(std::ranges::upper_bound(stages_, part_index, {}, &PartStage::first_part_index));
+std::vector<std::pair<const PartStage*, StagePartIndex>> PartTable::list_part_stages(uint32_t part_index) const {
+  if (part_index >= count_scheduled_parts()) return {};
+  const PartStage& original =
+      *std::prev(std::ranges::upper_bound(stages_, part_index, {}, &PartStage::first_part_index));
+  std::vector stages = {
+      std::pair(&original, StagePartIndex{original.output_index, part_index - original.first_part_index})};
+  for (const PartStage& stage : recovery_stages_) {
+    const auto part = std::ranges::lower_bound(stage.recovered_parts, part_index);
+    if (part == stage.recovered_parts.end() || *part != part_index) continue;
+    stages.emplace_back(
+        &stage, StagePartIndex{stage.output_index, static_cast<uint32_t>(part - stage.recovered_parts.begin())});
+  }
+  return stages;
 }
 
-void PartTable::acknowledge_part(Scheduler& scheduler, uint32_t index) const {
-  const PartStage* stage = find_stage(index);
-  if (stage == nullptr) return;
-  scheduler.acknowledge_part(stage->plan_id, stage->stage,
-                             StagePartIndex{stage->output_index, index - stage->first_part_index});
+void PartTable::acknowledge_part(Scheduler& scheduler, uint32_t index) {
+  lost_parts_.erase(index);
+  for (const auto& [stage, part] : list_part_stages(index))
+    scheduler.acknowledge_part(stage->plan_id, stage->stage, part);
 }
 
-void PartTable::invalidate_part(Scheduler& scheduler, uint32_t index, AttemptId attempt_id) const {
-  const PartStage* stage = find_stage(index);
-  if (stage == nullptr) return;
-  scheduler.invalidate_part(stage->plan_id, stage->stage,
-                            StagePartIndex{stage->output_index, index - stage->first_part_index}, attempt_id);
+void PartTable::invalidate_part(Scheduler& scheduler, uint32_t index, AttemptId attempt_id) {
+  for (const auto& [stage, part] : list_part_stages(index)) {
+    if (attempt_id == 0 && defers_lost_parts_) {
+      lost_parts_.insert(index);
+    } else {
+      scheduler.invalidate_part(stage->plan_id, stage->stage, part, attempt_id);
+    }
+  }
+}
+
+void PartTable::recompute_lost_parts(Scheduler& scheduler, std::span<const uint32_t> indexes) {
+  for (const uint32_t index : indexes) {
+    if (lost_parts_.erase(index) == 0) continue;  // Its machine has returned.
+    auto stages = list_part_stages(index);
+    const auto [newest_stage, newest_part] = stages.back();
+    stages.pop_back();
+    for (const auto& [stage, part] : stages) scheduler.acknowledge_part(stage->plan_id, stage->stage, part);
+    scheduler.invalidate_part(newest_stage->plan_id, newest_stage->stage, newest_part, 0);
+  }
 }
 
 bool PartTable::are_all_parts_delivered(Scheduler& scheduler) const {
-  return std::ranges::all_of(stages_, [&](const PartStage& stage) {
-    const StageStatus status = scheduler.get_stage_status(stage.plan_id, stage.stage);
-    return status.is_settled && !status.is_cancelled;
-  });
+  return !is_publication_delayed_ && lost_parts_.empty() &&
+         std::ranges::all_of(list_all_stages(), [&](const PartStage& stage) {
+           const StageStatus status = scheduler.get_stage_status(stage.plan_id, stage.stage);
+           return status.is_settled && !status.is_cancelled;
+         });
 }
 
 std::vector<StoredSegment> PartTable::list_segments(Scheduler& scheduler) const {
@@ -127,12 +152,13 @@ std::vector<ReadyPart> PartTable::list_ready_parts(Scheduler& scheduler, const M
   std::vector<ReadyPart> ready_parts;
   // The rank offsets are known only when every part has been computed.
   if (layout_.has_rank && result_.is_null()) return ready_parts;
-  for (const PartStage& stage : stages_) {
+  for (const PartStage& stage : list_all_stages()) {
     const StageStatus status = scheduler.get_stage_status(stage.plan_id, stage.stage);
     if (status.is_settled || status.reported_count == 0) continue;
     for (const auto& [task_index, part] : scheduler.list_ready_parts(stage.plan_id, stage.stage, stage.output_index)) {
-      ReadyPart ready_part =
-          describe_part(stage.first_part_index + task_index, part.segment.info, {&part.worker, 1}, membership);
+      const uint32_t index =
+          stage.recovered_parts.empty() ? stage.first_part_index + task_index : stage.recovered_parts.at(task_index);
+      ReadyPart ready_part = describe_part(index, part.segment.info, {&part.worker, 1}, membership);
       ready_part.attempt_id = part.attempt_id;
       ready_part.output_index = stage.output_index;
       ready_part.report_hash = part.report_hash;

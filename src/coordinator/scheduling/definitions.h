@@ -16,8 +16,12 @@ constexpr double convert_to_seconds(Clock::duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
 
-// The result is never 0.
-inline uint32_t compute_report_hash(ByteSpan report) { return std::max<uint32_t>(hash_bytes(report), 1); }
+using ReportNormalizer = Bytes (*)(ByteSpan report);  // See RoundSpec::normalize_report.
+
+// The result is never 0. `normalize_report` may be null.
+inline uint32_t compute_report_hash(ByteSpan report, ReportNormalizer normalize_report) {
+  return std::max<uint32_t>(normalize_report != nullptr ? hash_bytes(normalize_report(report)) : hash_bytes(report), 1);
+}
 
 struct PlanDefinition {
   std::string id;
@@ -97,6 +101,7 @@ struct StageDefinition {
   bool has_earlier_traffic = false;  // An earlier leader recorded some, which a repetition of its tasks is added to.
   std::map<AttemptId, UnmeasuredAttempt> unmeasured_attempts;  // Those of earlier leaders.
   std::optional<Partition> first_partition;                    // See RoundSpec.
+  ReportNormalizer normalize_report = nullptr;
 };
 
 struct StageFailure {

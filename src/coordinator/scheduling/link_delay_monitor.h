@@ -39,7 +39,7 @@ class LinkDelayMonitor {
   TimePoint check_time_;
   std::vector<LinkSample> samples_;
   bool has_new_samples_ = false;
-  // These three describe the delayed probes that crossed no slow link. Only the share counts silent ones.
+  // `unexplained_*` and `delayed_counts_`: delayed probes that crossed no slow link. Only the share has silent ones.
   std::set<uint64_t> unexplained_round_ids_;
   double unexplained_share_ = 0;
   std::map<WorkerId, size_t> delayed_counts_;

@@ -14,7 +14,7 @@ class LinkMonitor {
 
   // Returns whether a survey has finished that started at `min_start_time` or later. Otherwise starts one.
   bool require_survey(TimePoint min_start_time);
-  // The same, but at a limited rate: for symptoms that a healthy cluster also has.
+  // Like require_survey, but at a limited rate: for symptoms that a healthy cluster also has.
   bool require_recent_survey();
   void record_probe_result(const LinkProbeResult& result);
   // A reader's fetches keep failing on `link`, whatever its probes show.

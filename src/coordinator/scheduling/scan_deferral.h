@@ -1,6 +1,6 @@
 // A lost source blocks every reader of a shuffle, but no scan. So once a plan has lost work, its next scan runs while
 // the current shuffle's readers are blocked, and otherwise only when that shuffle nears its end.
-// See journal/scans-during-recoveries.md.
+// See journal/design/scans-during-recoveries.md.
 #pragma once
 
 #include "coordinator/scheduling/task_graph.h"

@@ -18,7 +18,7 @@ class ScanEstimate {
   bool has_measurement() const { return measurement_count_ > 0; }
   size_t get_measurement_count() const { return measurement_count_; }
   double get_median_rate() const { return median_rate_; }
-  // These two are in records per second.
+  // Rates are in records per second.
   double get_worker_rate(WorkerId worker) const;
   double get_task_rate(const ScheduledTask& task) const;
   double estimate_remaining_seconds(const ScheduledTask& task) const;

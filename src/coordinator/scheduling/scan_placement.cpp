@@ -186,7 +186,7 @@ class ScanTargets {
   const TaskGraph& graph_;
   std::span<const Stage* const> stages_;
   uint32_t sample_unit_;
-  std::unordered_map<WorkerId, uint32_t> indexes_;  // Into the next two.
+  std::unordered_map<WorkerId, uint32_t> indexes_;  // Into `targets_` and `loads_`.
   std::vector<Target> targets_;
   std::vector<ScanLoad> loads_;
 };

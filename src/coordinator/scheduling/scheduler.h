@@ -36,7 +36,7 @@ class Scheduler {
 
   StageStatus get_stage_status(const std::string& plan_id, StageId id);
   RoundUsage get_stage_usage(const std::string& plan_id, StageId id);
-  // These two return one entry per task. The reports can be taken once.
+  // take_reports and list_parts return one entry per task. The reports can be taken once.
   std::vector<Bytes> take_reports(const std::string& plan_id, StageId id);
   std::vector<ScheduledPart> list_parts(const std::string& plan_id, StageId id, uint32_t output_index);
   // See StageParts.

@@ -8,6 +8,7 @@
 #include "coordinator/scheduling/loss_detector.h"
 #include "coordinator/scheduling/median.h"
 #include "coordinator/scheduling/scan_estimate.h"
+#include "task/window_scan.h"
 
 namespace tercet {
 namespace {
@@ -31,6 +32,11 @@ constexpr size_t kMinMeasurementCount = 3;
 constexpr size_t kMinSharingScanCount = 16;
 // A slow scan that spends more than this share of its time waiting for reads has a slow disk.
 constexpr double kDiskBoundShare = 0.5;
+// Every key window waits for its last scan. So a worker is slow already below this speed, if it has this many scans of
+// windows of which only one task in kWindowTasksPerStraggler remains.
+constexpr double kSlowWindowScanSpeed = 0.5;
+constexpr ptrdiff_t kMinDelayedWindowCount = 2;
+constexpr size_t kWindowTasksPerStraggler = 100;
 
 // A bottleneck holds up this share of all readers, and the next share of those that wait for any producer.
 constexpr double kMinBottleneckShare = 0.2;
@@ -54,6 +60,16 @@ bool is_repeated_scan(const ScheduledTask* task) {
 bool is_writing_parts(const TaskGraph& graph, WorkerId worker) {
   return std::ranges::any_of(graph.get_tasks().get_worker_tasks(worker),
                              [](const ScheduledTask* task) { return task->get_first_stage().has_parts(); });
+}
+
+bool is_window_scan(const Stage& stage) { return stage.get_definition().function == kWindowScanFunction; }
+
+bool delays_windows(const TaskGraph& graph, WorkerId worker) {
+  return std::ranges::count_if(graph.get_tasks().get_worker_tasks(worker), [](const ScheduledTask* task) {
+           const UnitTable& units = task->get_first_stage().get_units();
+           return is_window_scan(task->get_first_stage()) &&
+                  kWindowTasksPerStraggler * units.get_running_attempts().size() <= units.get_outputs().size();
+         }) >= kMinDelayedWindowCount;
 }
 
 double compute_sharing_scan_rate(const TaskGraph& graph, const ScanEstimate& estimate) {
@@ -116,7 +132,7 @@ void SpeedMonitor::check_running_shares() {
   const double median_share = compute_upper_median(std::ranges::to<std::vector>(running_shares_ | std::views::values));
   for (const auto& [worker, share] : running_shares_) {
     const double speed = share / median_share;
-    if (speed < kSlowScanSpeed && mark_slow(worker, {SlowResource::kCpu, speed})) {
+    if (speed < kSlowScanSpeed && mark_slow(worker, {SlowResource::kCpu, speed}, /*blocks_others=*/false)) {
       avoidances_.at(worker).is_throttled = true;
     } else if (speed >= kRecoveredSpeed && avoidances_.contains(worker) && avoidances_.at(worker).is_throttled) {
       avoidances_.erase(worker);
@@ -154,7 +170,8 @@ void SpeedMonitor::check_scan_rates(const Stage& stage) {
     const double speed =
         task->records_per_second / (is_writing_parts(graph_, task->worker) ? sharing_rate : estimate.get_median_rate());
     const bool is_disk_bound = task->disk_wait_share > kDiskBoundShare;
-    if (speed >= kSlowScanSpeed) {
+    const bool blocks_others = speed < kSlowWindowScanSpeed && delays_windows(graph_, task->worker);
+    if (speed >= kSlowScanSpeed && !blocks_others) {
       slow_scan_seconds_.erase(task->worker);
       continue;
     }
@@ -162,7 +179,7 @@ void SpeedMonitor::check_scan_rates(const Stage& stage) {
     std::map<TimePoint, double>& run_seconds = slow_scan_seconds_[task->worker];
     run_seconds[task->assign_time] = task->progress.get_service_seconds();
     if (std::ranges::fold_left(run_seconds | std::views::values, 0.0, std::plus()) >= kMinScanEvidenceSeconds)
-      mark_slow(task->worker, {is_disk_bound ? SlowResource::kDisk : SlowResource::kCpu, speed});
+      mark_slow(task->worker, {is_disk_bound ? SlowResource::kDisk : SlowResource::kCpu, speed}, blocks_others);
   }
 }
 
@@ -228,7 +245,7 @@ void SpeedMonitor::check_serving_rates(std::span<const Stage* const> active_stag
     if (moved_count <= workers_.get_workers().size() / kWorkersPerSlowLink &&
         evidence.seconds >= kMinServingEvidenceSeconds && evidence.sample_count >= kMinServingSampleCount &&
         speed < max_speed && links_.require_recent_survey()) {
-      mark_slow(worker, {SlowResource::kLink, speed});
+      mark_slow(worker, {SlowResource::kLink, speed}, /*blocks_others=*/true);
     }
     // An output that an avoided worker computes later has no other replica, so it would only return to that worker.
     if (!workers_.get_worker(worker).slowdown || avoidances_.at(worker).has_moved_outputs) continue;
@@ -248,7 +265,7 @@ void SpeedMonitor::abandon_outputs(WorkerId worker, const Stage& awaited_stage) 
   }
 }
 
-bool SpeedMonitor::mark_slow(WorkerId id, Slowdown slowdown) {
+bool SpeedMonitor::mark_slow(WorkerId id, Slowdown slowdown, bool blocks_others) {
   const ScheduledWorker& worker = workers_.get_worker(id);
   if (worker.slowdown || !workers_.can_avoid_another_worker()) return false;
   spdlog::info("worker_slow worker={} resource={} relative_speed={:.2f}", worker.description.name,
@@ -258,7 +275,7 @@ bool SpeedMonitor::mark_slow(WorkerId id, Slowdown slowdown) {
   const bool may_be_transient = slowdown.resource == SlowResource::kCpu && slowdown.relative_speed > kMinTransientSpeed;
   avoidance.duration =
       std::max(may_be_transient ? kTransientAvoidance : kInitialAvoidance, kAvoidanceGrowthFactor * avoidance.duration);
-  if (slowdown.resource == SlowResource::kLink)
+  if (blocks_others)
     avoidance.duration = std::max(avoidance.duration, kProducerAvoidancePerWorker * std::ssize(workers_.get_workers()));
   avoidance.has_moved_outputs = false;
   avoidance.is_throttled = false;

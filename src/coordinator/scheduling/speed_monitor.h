@@ -61,7 +61,7 @@ class SpeedMonitor {
   void check_serving_rates(std::span<const Stage* const> active_stages);
   void abandon_outputs(WorkerId worker, const Stage& awaited_stage);
   // Returns false if the worker is slow already, or too many are avoided.
-  bool mark_slow(WorkerId id, Slowdown slowdown);
+  bool mark_slow(WorkerId id, Slowdown slowdown, bool blocks_others);
 
   TaskGraph& graph_;
   WorkerTable& workers_;

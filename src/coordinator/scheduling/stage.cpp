@@ -89,7 +89,8 @@ UnitTable::Acceptance Stage::accept_attempt(const AttemptStatus& status, int64_t
 
 void Stage::record_result(WorkerId worker, const AttemptStatus& status, int64_t unix_ms) {
   const std::vector<uint32_t>& units = status.name.units;
-  if (!report_hashes_.empty()) report_hashes_[units[0]] = compute_report_hash(status.report);
+  if (!report_hashes_.empty())
+    report_hashes_[units[0]] = compute_report_hash(status.report, definition_.normalize_report);
   const bool is_first_result = std::ranges::any_of(units, [&](uint32_t unit) { return !is_computed_[unit]; });
   meter_.record_result(worker, status, is_first_result);
   if (!is_first_result) return;
@@ -144,7 +145,7 @@ bool Stage::has_all_inputs() const {
 
 bool Stage::has_expected_report(const AttemptStatus& status) const {
   const uint32_t expected_hash = report_hashes_.empty() ? 0 : report_hashes_[status.name.units[0]];
-  return expected_hash == 0 || expected_hash == compute_report_hash(status.report);
+  return expected_hash == 0 || expected_hash == compute_report_hash(status.report, definition_.normalize_report);
 }
 
 StageStatus Stage::get_status() const {

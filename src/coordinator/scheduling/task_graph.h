@@ -81,7 +81,7 @@ class TaskGraph {
   void abandon_attempt(AttemptId id);
   // A reader found the output missing or corrupt, so its repetition avoids its worker. Ignores an unknown ID.
   void record_damaged_output(AttemptId id);
-  // See RetryPolicy for these three.
+  // See RetryPolicy for blockages and failures.
   void clear_blockage(const Stage& stage) { get_mutable(stage).get_retry_policy().record_progress(); }
   void record_blockage(const Stage& stage, const std::string& cause);
   void record_failure(const Stage& stage, const std::string& cause, TimePoint assign_time);
@@ -100,7 +100,7 @@ class TaskGraph {
   const WorkerTable& get_workers() const { return workers_; }
   const ReplicaDirectory& get_replicas() const { return replicas_; }
   const SchedulerTime& get_time() const { return time_; }
-  // These two cover running attempts and outputs.
+  // find_attempt and list_worker_attempts cover running attempts and outputs.
   const AttemptLocation* find_attempt(AttemptId id) const;
   std::vector<AttemptId> list_worker_attempts(WorkerId worker) const;
   // Returns whether the readers of `source` will get, or have been sent, a replacement for it.

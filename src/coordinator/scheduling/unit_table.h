@@ -25,7 +25,7 @@ class UnitTable {
     std::map<AttemptId, WorkerId> displaced_outputs;  // Already removed from the table.
     std::vector<AttemptId> redundant_attempts;        // Running, although all their units have an output.
     AttemptId filled_gap = 0;                         // Set if `replacements` have just filled it.
-    AttemptId replaced_source = 0;                    // The same, unless the source itself has returned.
+    AttemptId replaced_source = 0;                    // Equals `filled_gap`, unless the source itself has returned.
     std::set<AttemptId> replacements;
   };
 
@@ -52,7 +52,7 @@ class UnitTable {
   const PendingUnits& get_pending_units() const { return pending_units_; }
   const std::map<AttemptId, Attempt>& get_running_attempts() const { return running_attempts_; }
   const std::map<AttemptId, Attempt>& get_outputs() const { return outputs_; }
-  // These two return 0 if there is none.
+  // get_output and get_gap return 0 if there is none.
   AttemptId get_output(uint32_t unit) const { return units_[unit].output; }
   AttemptId get_gap(uint32_t unit) const { return units_[unit].gap; }
   bool has_gap(AttemptId source) const { return gaps_.contains(source); }

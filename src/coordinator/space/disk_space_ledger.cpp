@@ -8,7 +8,7 @@
 namespace tercet {
 namespace {
 
-// Substitute copies leave these fractions of the capacity to ingest and jobs; see journal/disk-space-ledger.md.
+// Substitute copies leave these fractions of the capacity to ingest and jobs; see journal/design/disk-space-ledger.md.
 constexpr uint64_t kMinHeadroomDivisor = 10;
 constexpr uint64_t kHeadroomDivisor = 4;
 // New summaries leave this fraction more than kept ones, so that they do not cause their own deletion.

@@ -13,7 +13,7 @@ inline constexpr Duration kRequestWaitTime = 1500ms;
 // The leader's catalog: whether its history can be trusted, and how far it is durable in etcd and recorded on the
 // workers. It keeps `replicas` informed of the groups that the catalog references.
 //
-// Its mutex guards every part of the storage service. All methods but the first two need the lock, and those that take
+// Its mutex guards every part of the storage service. Methods that return no Lock need the lock, and those that take
 // a `lock` release it while they wait.
 class CatalogService {
  public:
@@ -62,7 +62,7 @@ class CatalogService {
   // `listener` is called, with the lock, when there are commit records to send.
   void set_record_listener(std::function<void()> listener) { record_listener_ = std::move(listener); }
 
-  // These four are for `cluster recover`.
+  // The methods of this block are for `cluster recover`.
   // Reads the workers' names from the configuration file, which can change while this process runs.
   std::set<std::string> read_configured_names() const;
   const HistoryPosition& get_acknowledged_position() const { return position_file_.get_position(); }

@@ -22,7 +22,8 @@ struct CopysetMember {
 };
 
 // Returns the number of copies of a new dataset. A large cluster gets a fourth, which doubles the workers that repeat a
-// lost machine's scan. More copysets would do that too, but raise the risk of data loss; see journal/fourth-copy.md.
+// lost machine's scan. More copysets would do that too, but raise the risk of data loss; see
+// journal/design/fourth-copy.md.
 uint32_t choose_default_replica_count(size_t machine_count, size_t rack_count);
 
 // Returns the `membership_hash` of a table for `members`.

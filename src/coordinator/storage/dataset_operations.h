@@ -53,7 +53,7 @@ class DatasetOperations {
   Json compact_groups(const OperationScope& scope);
   // Cancels each retraction against an equal record.
   Json net_records(const OperationScope& scope);
-  // The same with the stored output of the caller's job, which must be a net sort of the whole dataset at `sequence`.
+  // Like net_records, from the stored output of `job_id`, which must be a net sort of the whole dataset at `sequence`.
   Json replace_with_output(const OperationScope& scope, const std::string& job_id, std::optional<uint64_t> sequence);
   // Replaces the rows of the ingest with `sequence` by `groups`, right after `check_groups` has returned.
   Json replace_ingest(const OperationScope& scope, uint64_t sequence, std::vector<DatasetGroup> groups,

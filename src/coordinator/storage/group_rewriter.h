@@ -25,10 +25,10 @@ class GroupRewriter {
   GroupRewriter(const RewriteServices& services, Lock& lock, std::stop_token stop_token, const Dataset& dataset);
   GroupRewriter(const GroupRewriter&) = delete;
 
-  // The next seven methods only queue their steps.
+  // The methods of this block only queue their steps.
   // Replaces `group` by the rows that `rule` keeps. Of a large group, only the members that lose rows are rewritten.
   void delete_rows(const DatasetGroup& group, const DeletionRule& rule);
-  // The same, but the rows that `rule` deletes stay, in groups of their own.
+  // Like delete_rows, but the rows that `rule` deletes stay, in groups of their own.
   void separate_rows(const DatasetGroup& group, const DeletionRule& rule);
   // Replaces single segments by one.
   void merge_segments(std::span<const DatasetGroup> segments);

@@ -19,7 +19,7 @@ class IngestIndex {
  private:
   friend class IngestLookup;
 
-  // These four release `lock` while they wait for workers. `source_offset` rotates the order of the holders.
+  // Methods release `lock` while they wait for workers. `source_offset` rotates the order of the holders.
   std::vector<IndexEntry> read_pages(Lock& lock, const std::string& dataset, SegmentId id, uint32_t first_page_index,
                                      uint32_t page_count, size_t source_offset);
   void flush_shard(Lock& lock, const std::string& name);

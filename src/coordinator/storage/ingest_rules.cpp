@@ -162,7 +162,8 @@ void refuse_duplicate_file(const RepeatedFile& repeat) {
   throw_error(ErrorCode::kInvalidInput, "{} has the same {} records as {} of batch \"{}\", so nothing is stored; {}",
               path, file.record_count, earlier_name.path, earlier_file->ingest_id,
               path == "stdin" ? "if the dataset should have them twice, give the ingest a new batch ID"
-                              : "pass --skip-stored to store only the files that are not stored yet");
+                              : "pass --skip-stored to store only the files that are not stored yet. If later records "
+                                "cancelled those of this file, first ingest it alone under a new batch ID");
 }
 
 }  // namespace tercet

@@ -21,7 +21,7 @@ class IngestService {
   enum class IngestHealth : uint8_t {
     kStored,
     kUnavailable,  // Some have no copy that is up, and a repeat can replace them.
-    kLost,         // The same, and no worker is known to hold them.
+    kLost,         // Like kUnavailable, and no worker is known to hold them.
   };
 
   struct OpenIngest {
@@ -67,7 +67,7 @@ class IngestService {
   // Returns the entry of the ingest with the request's ID, once its records are stored. A commit consumes the
   // provenance.
   CommitState try_commit(Lock& lock, IngestLookup& lookup, CommitUploadRequest& request);
-  // These two are run by the OperationRunner.
+  // commit_with_rewrite and restore_ingest are run by the OperationRunner.
   void commit_with_rewrite(const OperationScope& scope, const CommitUploadRequest& request);
   void restore_ingest(const OperationScope& scope, const CommitUploadRequest& request);
 

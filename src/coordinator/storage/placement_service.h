@@ -25,7 +25,7 @@ class PlacementService {
   std::vector<PlacementOffer> offer_placements(size_t count);
   // Returns the addresses that can take the second copy of a file on `writer`: in other domains, the copyset's first.
   std::vector<std::string> list_peer_addresses(uint32_t copyset_index, WorkerId writer, bool may_use_reserve = false);
-  // The same for each of the copysets of `writer` in turn.
+  // Returns those addresses for each of the copysets of `writer` in turn.
   std::vector<std::string> list_peer_addresses(WorkerId writer, bool may_use_reserve);
   std::vector<std::string> list_slow_addresses() const;
 

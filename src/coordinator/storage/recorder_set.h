@@ -27,7 +27,7 @@ std::optional<HistoryPosition> find_recorded_position(const DatasetCatalog& cata
 
 // Returns the newest index that enough recorders have stored to satisfy `witness_count`, or UINT64_MAX if that is 0.
 uint64_t find_recorder_witnessed_index(const DatasetCatalog& catalog, ReplicaMap& replicas);
-// The same, but also counts the positions of all other members.
+// Like find_recorder_witnessed_index, but also counts the positions of all other members.
 uint64_t find_witnessed_index(const DatasetCatalog& catalog, ReplicaMap& replicas);
 
 // Names the workers that have yet to report to this leader and may know of a change that `catalog` lacks. Returns ""

@@ -56,7 +56,7 @@ class RepairPlanner {
   };
   using CopyQueue = std::set<std::pair<CopyPriority, GroupId>>;
 
-  // These four return false if the group must be examined again later.
+  // The methods of this block return false if the group must be examined again later.
   bool examine_group(GroupId id, GroupState& group);
   bool add_staged_copy(GroupId id, GroupState& group);
   bool converge_on_copyset(GroupId id, GroupState& group);

@@ -11,7 +11,7 @@ constexpr Duration kFirstBackoff = 1s;
 constexpr uint32_t kMaxBackoffDoublingCount = 3;
 // After this many consecutive failed tasks, a commit no longer waits for the worker's copy.
 constexpr uint32_t kPersistentFailureCount = 3;
-// The same for a whole domain, once tasks have failed on this many of its workers and for this long. The duration lets
+// A commit skips a whole domain once tasks have failed on this many of its workers and for this long. The duration lets
 // copies that fail at once reach the domain's healthy workers.
 constexpr size_t kFailingDomainWorkerCount = 3;
 constexpr Duration kDomainFailureDuration = 10s;

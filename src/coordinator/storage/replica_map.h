@@ -28,7 +28,7 @@ struct GroupState {
   WorkerList holders;
   std::vector<WorkerId> partial_holders;  // Their copies are incomplete, or are being verified.
   uint64_t reported_size = 0;             // The largest that a worker has reported.
-  // These three are set once the catalog or a receipt states them.
+  // `size`, `member_count` and `is_single_segment` are set once the catalog or a receipt states them.
   uint64_t size = 0;
   uint32_t member_count = 0;
   bool is_single_segment = true;
@@ -104,7 +104,7 @@ class ReplicaMap {
   StorageWorker& get_worker(WorkerId id);
   // Returns whether `worker` has sent no heartbeat for `duration`, or is no member.
   bool is_down_for(const StorageWorker& worker, Duration duration) const;
-  // The same, or it has not completed an inventory for that long, whatever its heartbeats and restarts.
+  // Like is_down_for, or it has not completed an inventory for that long, whatever its heartbeats and restarts.
   bool is_unavailable_for(const StorageWorker& worker, Duration duration) const;
   // Returns whether this leader is new, and a running worker may have yet to list its groups.
   bool is_inventory_pending() const;

@@ -17,7 +17,7 @@ class TableStore {
   // Returns the tables as of `sequence`, by default now.
   std::map<std::string, TableVersion> list_tables(uint64_t sequence = kNeverRemoved - 1);
 
-  // These three return the sequence of a change, once the change is recorded. `request_hash` identifies its request.
+  // Each method of this block returns its change's sequence once it is recorded. `request_hash` identifies the request.
   std::optional<uint64_t> find_change(uint64_t request_hash);
   uint64_t put_table(const std::string& name, const TableImage& image, uint64_t request_hash,
                      std::string_view token_name);
@@ -27,7 +27,7 @@ class TableStore {
   SegmentId get_file_id(uint64_t content_hash);
   // Waits for a replica while none is up.
   void read_table_file(const TableReference& reference, const ReplicaReader::Consumer& consume);
-  // These three release `lock` while they wait for workers.
+  // The methods of this block release `lock` while they wait for workers.
   PlacedFile write_file(Lock& lock, SegmentId id, ByteSpan image);
   std::optional<uint64_t> find_change(Lock& lock, uint64_t request_hash);
   uint64_t commit_change(Lock& lock, SetTable change, uint64_t request_hash, std::string_view token_name);

@@ -15,7 +15,7 @@ class UploadTable {
   // Returns whether `upload` is open and is no LeaderUpload of this leader.
   bool is_leased(UploadId upload) const;
   void renew_lease(UploadId upload);
-  // The same, and records that a client uses `upload`, which distinguishes it from a spare one.
+  // Like renew_lease, and records that a client uses `upload`, which distinguishes it from a spare one.
   void renew_client_lease(UploadId upload);
   bool has_client_upload() const;
   // Also accepts an upload that a commit has closed, or that the catalog never knew.

@@ -17,7 +17,7 @@ class WorkerRegistry {
   WorkerRegistry(const ProcessConfig& config, CatalogService& catalog, ReplicaMap& replicas,
                  PlacementService& placement, Membership& membership, const UploadTable& uploads);
 
-  // These three need the catalog's lock, and the last two a serving catalog.
+  // The methods of this block need the catalog's lock, and all but load_members a serving catalog.
   // Applies the members and removals of a loaded or recovered catalog to the membership.
   void load_members();
   // Stores the workers that have joined or moved.
@@ -25,7 +25,7 @@ class WorkerRegistry {
   // Removes the drained workers that only the configuration lists as removed.
   void remove_unconfigured_workers();
 
-  // These two take the lock, and are idempotent.
+  // drain_worker and remove_worker take the lock, and are idempotent.
   DrainProgress drain_worker(WorkerId id, std::string_view token_name);
   // Throws kConflict if segments depend on the worker, and kUnavailable until the removal is recorded.
   // An `id` that is no member stays available to a future worker, unless the caller states that it `is_configured`.

@@ -79,7 +79,7 @@ class DelimitedTable final : public TextTable {
     return prefixed_row_count > 0 && 2 * prefixed_row_count >= row_count;
   }
 
-  // `line` starts with the comment prefix. docs/input.md has the rule, under "Comments".
+  // `line` starts with the comment prefix. docs/reference/input.md has the rule, under "Comments".
   LineKind classify_line(std::string_view line) const {
     if (dialect_.has_comments) return LineKind::kComment;
     std::vector<std::string_view> fields;

@@ -209,7 +209,7 @@ class RowVisitor final : public Json::json_sax_t {
     std::string prefix;
     std::optional<std::string> sign;
     bool has_flushed_row = false;
-    // These three are kept only for an outermost object, and include the objects in it.
+    // The remaining fields are kept only for an outermost object, and include the objects in it.
     bool has_metadata = false;  // A null, or a value of a paging key or one of kMetadataKeys.
     bool has_value = false;     // Any other value.
     bool is_container = false;

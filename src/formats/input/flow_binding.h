@@ -34,7 +34,7 @@ struct FlowFields {
 enum class Conversion : uint8_t {
   kNone,      // The field as written.
   kCast,      // A column of `flow`, in another type.
-  kTime,      // These four read the field as start_time,
+  kTime,      // The remaining values read the field as start_time,
   kProtocol,  // protocol,
   kTcpFlags,  // tcp_flags,
   kCounter,   // or packets and bytes are read.

@@ -34,7 +34,7 @@ class FlowRowReader {
   size_t row = 0;
   size_t field_index = 0;  // Of the field that was read last.
   TimeUnit duration_unit;
-  // These two cover all rows so far.
+  // The has_* flags cover all rows so far.
   bool has_unknown_protocol = false;
   bool has_missing_counter = false;
 

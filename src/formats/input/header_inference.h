@@ -35,7 +35,7 @@ std::optional<size_t> find_typed_table_header(std::span<const std::vector<std::s
 enum class RowKind : uint8_t {
   kValues,       // It has a number, time or address.
   kText,         // It has only text, as the rows below do.
-  kCommonNames,  // The same, and has_only_common_names.
+  kCommonNames,  // Like kText, and has_only_common_names.
   kHeader,       // It has only text, also above a field of numbers, times or addresses, so it is not a valid record.
 };
 

@@ -79,7 +79,7 @@ Schema add_kept_columns(Schema schema, Table& table, const InputOptions& options
 
 // Maps each column from one field or constant.
 std::unique_ptr<RecordMapper> create_column_mapper(Table& table, const Schema& schema, const InputOptions& options);
-// The same for links, whose ends are the `device_columns`.
+// Like create_column_mapper, for links, whose ends are the `device_columns`.
 std::unique_ptr<RecordMapper> create_link_mapper(Table& table, const Schema& schema,
                                                  std::array<size_t, 2> device_columns, const InputOptions& options);
 // Converts a flow collector's fields, for `flow` or any other schema.

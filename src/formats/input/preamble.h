@@ -1,4 +1,4 @@
-// The lines above the header of delimited text. docs/input.md has the rule, under "The header".
+// The lines above the header of delimited text. docs/reference/input.md has the rule, under "The header".
 #pragma once
 
 #include <algorithm>

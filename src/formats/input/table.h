@@ -93,9 +93,9 @@ class Table {
 
   // Returns the field named `name` exactly, or else after normalize_name. Throws if several match.
   std::optional<size_t> find_field(std::string_view name) const;
-  // The same, and has the field decoded. JSON always has the field, since any record can introduce a key.
+  // Like find_field, and has the field decoded. JSON always has the field, since any record can introduce a key.
   std::optional<size_t> select_field(std::string_view name);
-  // The same, but only for that spelling, so that `_path` does not match `path`.
+  // Like select_field, but only for that spelling, so that `_path` does not match `path`.
   std::optional<size_t> select_exact_field(std::string_view name);
 
   // Returns field_names and nested_field_names.

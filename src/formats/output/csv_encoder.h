@@ -5,7 +5,7 @@
 
 namespace tercet {
 
-// Converts records to the CSV lines of docs/export.md.
+// Converts records to the CSV lines of docs/reference/export.md.
 class CsvEncoder {
  public:
   explicit CsvEncoder(std::vector<OutputColumn> columns);
@@ -13,7 +13,7 @@ class CsvEncoder {
   std::string format_header() const;
   // The buffer must not be full.
   void append_record(std::span<const Word> record);
-  // The same for some of the rows [first_row, end_row) of one array per word. Returns their number.
+  // Like append_record, for some of the rows [first_row, end_row) of one array per word. Returns their number.
   size_t append_rows(std::span<const Word* const> words, size_t first_row, size_t end_row);
   bool is_buffer_full() const { return buffered_size_ >= kBufferBytes; }
   // Empties the buffer. The returned lines are valid until the next append.

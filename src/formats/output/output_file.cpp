@@ -12,7 +12,7 @@ namespace tercet {
 namespace {
 
 // The buffer is one huge page, so that a write is one physically contiguous transfer. That nearly doubles the
-// throughput of a virtual disk; see journal/parquet-export.md.
+// throughput of a virtual disk; see journal/design/parquet-export.md.
 constexpr size_t kBufferBytes = 2 * kMiB;
 constexpr size_t kCachedBufferBytes = 512 * kKiB;
 

@@ -1,5 +1,5 @@
 // Merges a few sorted rows into an exported Parquet file. Only the blocks that they fall in are decoded and encoded
-// again; the other pages are copied. See journal/incremental-sort.md.
+// again; the other pages are copied. See journal/design/incremental-sort.md.
 #pragma once
 
 #include "formats/output/file_destination.h"

@@ -9,8 +9,8 @@ namespace tercet {
 enum class ComponentsMethod : uint8_t {
   kSingle,           // One worker nets the links and completes the components.
   kForests,          // Net links by pair of device groups; merge the spanning forests.
-  kTwoLevelForests,  // The same with a middle round that merges the forests by pair of four blocks.
-  kContraction,      // The same with middle rounds that eliminate devices.
+  kTwoLevelForests,  // kForests with a middle round that merges the forests by pair of four blocks.
+  kContraction,      // kForests with middle rounds that eliminate devices.
   kSketches,
 };
 

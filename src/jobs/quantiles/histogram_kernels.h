@@ -20,7 +20,7 @@ void encode_rows(const Word* values, const Word* signs, size_t row_count, Word b
 // The inverse, for offsets below kMaxCodeOffset.
 void decode_rows(const uint32_t* codes, size_t row_count, Word base, Word* values, uint64_t* weights);
 
-// These two set `sums[i]` to the weight of the rows that are at least `thresholds[i]`, which is an offset for codes.
+// sum_*_weights set `sums[i]` to the weight of the rows that are at least `thresholds[i]`, an offset for codes.
 // The arrays are readable up to a multiple of 64 rows.
 void sum_value_weights(const Word* values, const uint64_t* weights, size_t row_count, std::span<const Word> thresholds,
                        uint64_t* sums);

@@ -1,4 +1,4 @@
-// The rounds of incremental ranks and percentiles. journal/incremental-percentiles.md explains them.
+// The rounds of incremental ranks and percentiles. journal/design/incremental-percentiles.md explains them.
 #include <boost/algorithm/string/trim.hpp>
 #include <ranges>
 

@@ -82,9 +82,12 @@ std::optional<StageSpec> OrderExecution::build_scan(const std::vector<BucketLayo
   }
   if (parameters.series.empty()) return std::nullopt;
 
-  // Many buffers are kept small, so that they stay in cache.
+  // Many buffers are kept small, so that they stay in cache, and so that other plans can share the scan.
+  constexpr uint64_t kBufferMemoryDivisor = 24;
   const size_t row_bytes = (word_count_ + 1) * sizeof(Word);
-  const uint64_t spare_bytes = plan_.bucket_memory_bytes - std::min(plan_.bucket_memory_bytes, bucket_bytes);
+  const uint64_t spare_bytes =
+      std::min(plan_.bucket_memory_bytes - std::min(plan_.bucket_memory_bytes, bucket_bytes),
+               std::max(plan_.cluster.task_memory_bytes / kBufferMemoryDivisor / plan_.thread_count, 2 * kMiB));
   const uint64_t row_count =
       std::clamp<uint64_t>(spare_bytes / row_bytes / std::max<uint64_t>(buffer_count, 1), kMinBufferRowCount,
                            get_block_capacity(4 * word_count_) / (buffer_count > 64 ? 8 : 1));

@@ -116,7 +116,7 @@ class SortedRuns {
   size_t word_count_;
   bool separates_signs_;
   Block block_;                   // A spooled row, then the run index.
-  BlockProjection sorter_input_;  // The same with the run index first.
+  BlockProjection sorter_input_;  // `block_` with the run index first.
   Reservation reservation_;
   std::vector<uint32_t> summed_series_;
   std::unique_ptr<ExternalSorter> sorter_;

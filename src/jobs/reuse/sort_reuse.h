@@ -1,5 +1,6 @@
 // Decides which days of its previous export an incremental sort keeps. The ordinary sort then runs on the remaining
-// records only, and the exporting client combines its parts with the kept files. See journal/incremental-sort.md.
+// records only, and the exporting client combines its parts with the kept files. See
+// journal/design/incremental-sort.md.
 #pragma once
 
 #include "jobs/sort/sort_spec.h"
@@ -36,7 +37,7 @@ SortReuse revise_sort_reuse(const JobSpec& job, const DatasetSnapshot& snapshot,
 // Replaces the estimates for the report, given the counts of decode_day_counts.
 void set_scanned_counts(SortReuse& reuse, const std::map<DayIndex, uint64_t>& day_counts);
 
-// These two give the sort's planner what remains to be sorted.
+// The restrict_* functions give the sort's planner what remains to be sorted.
 void restrict_sort_job(JobSpec& job, const SortReuse& reuse);
 void restrict_dataset_profile(DatasetProfile& dataset, const SortReuse& reuse);
 

@@ -35,7 +35,7 @@ Int128 sum_weights(WeightHalves weights, RowSet rows) {
 
 class CounterAggregator final : public Aggregator {
  public:
-  CounterAggregator(const ThreadState& state, const Aggregation& aggregation, const CounterSpec& spec)
+  CounterAggregator(const ShardState& state, const Aggregation& aggregation, const CounterSpec& spec)
       : Aggregator(state, aggregation), spec_(spec), state_(state), pending_(state.arena, spec.range) {}
 
   void add_demand(HashDemand& demand) const override {
@@ -65,14 +65,14 @@ class CounterAggregator final : public Aggregator {
 
  private:
   const CounterSpec& spec_;
-  const ThreadState& state_;
+  const ShardState& state_;
   PendingUpdates pending_;
   std::optional<CounterTable> table_;
 };
 
 class CountMinAggregator final : public Aggregator {
  public:
-  CountMinAggregator(const ThreadState& state, const Aggregation& aggregation, const CountMinSpec& spec)
+  CountMinAggregator(const ShardState& state, const Aggregation& aggregation, const CountMinSpec& spec)
       : Aggregator(state, aggregation),
         spec_(spec),
         table_(state.arena, state.update_log, spec.bucket_count, spec.sampling) {}
@@ -112,7 +112,7 @@ class CountMinAggregator final : public Aggregator {
 
 class NettingAggregator final : public Aggregator {
  public:
-  NettingAggregator(const ThreadState& state, const Aggregation& aggregation, const NettingSpec& spec,
+  NettingAggregator(const ShardState& state, const Aggregation& aggregation, const NettingSpec& spec,
                     uint16_t rejection_bit)
       : Aggregator(state, aggregation),
         spec_(spec),
@@ -135,7 +135,7 @@ class NettingAggregator final : public Aggregator {
     if (spec_.key_multiplier != 0) return;
     demand.needs_hashes[hash_half_] = true;
     demand.needs_hashes[1 - hash_half_] |= spec_.layout.is_wide;
-    demand.needs_prefixes[hash_half_] |= spec_.is_pilot || max_hash_ != UINT64_MAX || rejection_bit_ != 0;
+    demand.needs_prefixes[hash_half_] |= spec_.is_pilot() || max_hash_ != UINT64_MAX || rejection_bit_ != 0;
   }
 
   std::span<uint16_t> add_rows(const BlockKeys& keys, RowSet rows, RowList& buffer) override {
@@ -171,7 +171,7 @@ class NettingAggregator final : public Aggregator {
   }
 
   void drain_table() override {
-    if (spec_.is_pilot) table_.keep_smallest_hashes(kPilotKeyCount);
+    if (spec_.is_pilot()) table_.keep_smallest_hashes(spec_.pilot_key_count);
     send_entries();
     partitioner_.send_partials();
   }
@@ -259,8 +259,8 @@ class NettingAggregator final : public Aggregator {
   }
 
   void handle_full_table() {
-    if (spec_.is_pilot) {
-      max_hash_ = table_.keep_smallest_hashes(kPilotKeyCount);
+    if (spec_.is_pilot()) {
+      max_hash_ = table_.keep_smallest_hashes(spec_.pilot_key_count);
     } else if (netted_record_count_ < kMinRecordsPerEntry * table_.get_entry_count()) {
       bypass_count_ = kBypassedRecordsPerEntry * table_.get_entry_count();
     } else {
@@ -270,7 +270,7 @@ class NettingAggregator final : public Aggregator {
 
   // A sample also counts the keys whose records cancel.
   void send_entries() {
-    table_.drain_table(partitioner_, spec_.is_pilot || max_hash_ != UINT64_MAX);
+    table_.drain_table(partitioner_, spec_.is_pilot() || max_hash_ != UINT64_MAX);
     netted_record_count_ = bypass_count_ = 0;
   }
 
@@ -323,7 +323,7 @@ RowSet Aggregator::select_rows(RowSet rows, HashDemand& demand) {
   totals_.record_count += rows.count;
   if (aggregation_.totals_partition_count > 0) {
     RowBitmap retractions;
-    totals_.retraction_count += intersect_rows(rows.bitmap, state_.input.get_insertions(), true, retractions).count;
+    totals_.retraction_count += intersect_rows(rows.bitmap, state_.input->get_insertions(), true, retractions).count;
   }
   add_demand(demand);
   return sample_rows(rows);
@@ -340,14 +340,14 @@ void Aggregator::finish_output() {
 
 PartialSink Aggregator::make_sink(ChunkKind kind) const {
   return [this, kind](uint32_t partition, ByteSpan payload) {
-    uint8_t* chunk = state_.output.start_chunk(1 + payload.size());
+    uint8_t* chunk = state_.output->start_chunk(1 + payload.size());
     chunk[0] = std::to_underlying(kind);
     std::ranges::copy(payload, chunk + 1);
-    state_.output.finish_chunk({aggregation_.job, aggregation_.first_partition + partition}, 1 + payload.size());
+    state_.output->finish_chunk({aggregation_.job, aggregation_.first_partition + partition}, 1 + payload.size());
   };
 }
 
-std::unique_ptr<Aggregator> create_aggregator(const ThreadState& state, const Aggregation& aggregation,
+std::unique_ptr<Aggregator> create_aggregator(const ShardState& state, const Aggregation& aggregation,
                                               uint16_t rejection_bit) {
   if (const auto* spec = std::get_if<CounterSpec>(&aggregation.table))
     return std::make_unique<CounterAggregator>(state, aggregation, *spec);

@@ -16,13 +16,14 @@ size_t get_rejection_table_size(const Aggregation& aggregation);
 
 using RowList = std::array<uint16_t, kMaxBlockRowCount + kArrayPaddingBytes>;
 
-// What the aggregators of one thread share.
-struct ThreadState {
+// What the aggregators of one shard share.
+struct ShardState {
   MemoryBudget& budget;
   TableArena& arena;
   UpdateLog& update_log;
-  BlockInput& input;
-  ChunkWriter& output;
+  // These two belong to the thread that is using the shard.
+  BlockInput* input = nullptr;
+  ChunkWriter* output = nullptr;
 };
 
 // What the aggregators of one key share in a block.
@@ -34,7 +35,7 @@ struct BlockKeys {
 
 class Aggregator {
  public:
-  Aggregator(const ThreadState& state, const Aggregation& aggregation) : state_(state), aggregation_(aggregation) {}
+  Aggregator(const ShardState& state, const Aggregation& aggregation) : state_(state), aggregation_(aggregation) {}
   virtual ~Aggregator() = default;
 
   // Counts `rows`, which its filter selects of the current block. Returns those whose keys add_rows needs, which are
@@ -53,18 +54,18 @@ class Aggregator {
   virtual void drain_table() = 0;
 
   const Aggregation& get_aggregation() const { return aggregation_; }
-  BlockInput& get_input() const { return state_.input; }
+  BlockInput& get_input() const { return *state_.input; }
   Totals& get_totals() { return totals_; }
   PartialSink make_sink(ChunkKind kind = ChunkKind::kPartial) const;
 
  private:
-  const ThreadState& state_;
+  const ShardState& state_;
   const Aggregation& aggregation_;
   Totals totals_;
 };
 
 // The arguments must outlive the result. `rejection_bit` is its mask in the rejection table, if it uses one.
-std::unique_ptr<Aggregator> create_aggregator(const ThreadState& state, const Aggregation& aggregation,
+std::unique_ptr<Aggregator> create_aggregator(const ShardState& state, const Aggregation& aggregation,
                                               uint16_t rejection_bit);
 
 }  // namespace tercet::statistics

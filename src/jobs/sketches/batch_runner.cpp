@@ -56,17 +56,19 @@ class BatchRunner {
   void run_steps(std::vector<Step> steps, bool is_repetition) {
     // If the steps need several rounds, those with the same key stay together and share its hashes.
     std::ranges::stable_sort(steps, {}, [](const Step& step) -> const KeySpec& { return step.aggregations[0].first; });
-    for (const std::span<const Step> group : divide_steps(steps, resources_)) start_round(group, is_repetition);
+    for (const std::span<const Step> group : divide_steps(steps, resources_)) start_rounds(group, is_repetition);
     while (!open_rounds_.empty()) finish_oldest_round();
   }
 
-  void start_round(std::span<const Step> steps, bool is_repetition) {
-    OpenRound round;
+  // Starts rounds that share their scans.
+  void start_rounds(std::span<const Step> original_steps, bool is_repetition) {
+    std::span<const Step> steps = original_steps;
     std::vector<Step> sliced_steps;
+    std::unique_ptr<SummaryRound> summaries;
     if (summaries_) {
-      round.steps.assign_range(steps);
-      steps = sliced_steps = round.steps;
-      round.summaries = std::make_unique<SummaryRound>(summaries_->plan_round(sliced_steps));
+      sliced_steps.assign_range(steps);
+      steps = sliced_steps;
+      summaries = std::make_unique<SummaryRound>(summaries_->plan_round(sliced_steps));
     }
     std::vector<PackedScan> scans = pack_scans(steps, resources_);
     if (open_rounds_.size() == kMaxOpenRoundCount) finish_oldest_round();
@@ -74,14 +76,18 @@ class BatchRunner {
     for (PackedScan& scan : scans) {
       const auto demand_indexes =
           scan.reductions | std::views::values | std::views::transform(&Reduction::demand_index);
-      if (round.summaries) round.summaries->restrict_scan(scan.stage, std::vector(std::from_range, demand_indexes));
+      if (summaries) summaries->restrict_scan(scan.stage, std::vector(std::from_range, demand_indexes));
       scan_ids.push_back(context_.define_scan(scan.stage));
     }
-    PackedRound packed = pack_round(steps, scans, scan_ids, resources_, round.summaries.get());
-    packed.round.is_repetition = is_repetition;
-    round.id = context_.start_round(std::move(packed.round));
-    round.task_partitions = std::move(packed.task_partitions);
-    open_rounds_.push_back(std::move(round));
+    for (const std::span<const Step> round_steps :
+         summaries_ ? std::vector{steps} : divide_into_rounds(steps, resources_)) {
+      if (open_rounds_.size() == kMaxOpenRoundCount) finish_oldest_round();
+      PackedRound packed = pack_round(round_steps, scans, scan_ids, resources_, summaries.get());
+      packed.round.is_repetition = is_repetition;
+      open_rounds_.push_back({context_.start_round(std::move(packed.round)), std::move(packed.task_partitions)});
+    }
+    if (summaries_) open_rounds_.back().steps.assign_range(original_steps);
+    open_rounds_.back().summaries = std::move(summaries);
     for (const StageId scan : scan_ids) context_.release_stage(scan);
   }
 

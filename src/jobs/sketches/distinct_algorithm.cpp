@@ -7,6 +7,9 @@ namespace tercet::statistics {
 namespace {
 
 constexpr uint32_t kMaxRoundCount = 3;
+constexpr uint32_t kPilotKeyCount = 1024;
+// Each producer of an incremental job selects a pilot for each day. See journal/design/summary-costs.md.
+constexpr uint32_t kIncrementalPilotKeyCount = 256;
 // A summary's rate exceeds the one that is needed now by this factor, which covers the noise of later pilots.
 constexpr double kKeptRateMargin = 1.25;
 // A rate above the first value slows the scan, so it is at most the second times the needed one. A time range that
@@ -33,7 +36,7 @@ class DistinctAlgorithm final : public Algorithm {
             .explanation =
                 format_text("A pilot of {} keys sets the rate of a sample with up to {} live keys. The sample is a "
                             "full shuffle only if it includes much of the dataset.",
-                            kPilotKeyCount, max_sample_size_),
+                            pilot_key_count_, max_sample_size_),
             .planned_rounds = round_count_,
             .full_shuffle_count = 1,
             .network_bytes = 10 * std::min<double>(entry_count, get_resources().record_count)};
@@ -43,8 +46,10 @@ class DistinctAlgorithm final : public Algorithm {
     selected_count_ = static_cast<double>(get_resources().record_count);
     if (round_count_ == 1) return build_sample_step(UINT64_MAX, std::min(selected_count_, get_query().max_key_count));
     ++round_;
-    return build_netting_step("pilot", get_query(), get_resources(), {.layout = {.is_wide = true}, .is_pilot = true},
-                              {selected_count_, kPilotKeyCount}, {.kind = ReductionKind::kCountPilotKeys});
+    return build_netting_step("pilot", get_query(), get_resources(),
+                              {.layout = {.is_wide = true}, .pilot_key_count = pilot_key_count_},
+                              {selected_count_, 1.0 * pilot_key_count_},
+                              {.kind = ReductionKind::kCountPilotKeys, .max_list_size = pilot_key_count_});
   }
 
   Outcome process_reports(std::span<const Report> reports) override {
@@ -121,6 +126,7 @@ class DistinctAlgorithm final : public Algorithm {
   const uint32_t round_count_ =
       has_small_input() || do_keys_fit_cache_ ? 1 : std::min(get_query().job.round_budget, kMaxRoundCount);
   const double max_sample_size_ = std::ceil(compute_required_key_count(0, get_query().epsilon, sample_delta_));
+  const uint32_t pilot_key_count_ = get_resources().is_incremental ? kIncrementalPilotKeyCount : kPilotKeyCount;
   uint32_t round_ = 0;
   uint64_t max_hash_ = UINT64_MAX;
   double selected_count_ = 0;

@@ -26,12 +26,9 @@ void accept_buckets(const BucketFilter& filter, uint16_t rejection_bit, std::spa
 
 }  // namespace
 
-GroupAggregator::GroupAggregator(const ThreadState& state, KeyHasher& hasher, const Schema& schema,
-                                 const KeyGroup& group)
-    : input_(state.input),
-      hasher_(hasher),
-      key_index_(hasher.register_key({schema, group.key.terms}, group.words,
-                                     derive_cipher_key(group.key.seed, group.key.function_index))),
+GroupAggregator::GroupAggregator(const ShardState& state, size_t key_index, const KeyGroup& group)
+    : state_(state),
+      key_index_(key_index),
       rejection_table_(state.arena.allocate_array<uint16_t>(get_group_table_size(group))) {
   std::ranges::fill(rejection_table_, UINT16_MAX);
   size_t filter_count = 0;
@@ -58,9 +55,9 @@ std::optional<Rows> GroupAggregator::list_sparse_rows(size_t row_interval, RowLi
   size_t max_count = 0;
   for (const Member& member : members_) max_count += is_included(member) ? member.rows.count : 0;
   if (max_count == 0) return Rows();
-  if (max_count * row_interval > input_.get_row_count()) return std::nullopt;
+  if (max_count * row_interval > state_.input->get_row_count()) return std::nullopt;
   RowBitmap bitmap{};
-  const size_t group_count = divide_rounding_up(input_.get_row_count(), 64);
+  const size_t group_count = divide_rounding_up(state_.input->get_row_count(), 64);
   for (const Member& member : members_) {
     if (member.rows.count == 0 || !is_included(member)) continue;
     for (size_t group = 0; group < group_count; ++group) bitmap[group] |= member.rows.bitmap[group];
@@ -68,10 +65,10 @@ std::optional<Rows> GroupAggregator::list_sparse_rows(size_t row_interval, RowLi
   return Rows(rows.data(), list_set_bits(bitmap.data(), group_count, rows.data()));
 }
 
-void GroupAggregator::add_block() {
+void GroupAggregator::add_block(KeyHasher& hasher) {
   HashDemand demand;
   for (Member& member : members_) {
-    member.rows = input_.get_filter_rows(member.filter_index);
+    member.rows = state_.input->get_filter_rows(member.filter_index);
     if (member.rows.count > 0) member.rows = member.aggregator->select_rows(member.rows, demand);
   }
   RowList listed_rows;
@@ -84,15 +81,15 @@ void GroupAggregator::add_block() {
     prefetch_to_second_level(&rejection_table_[index]);
   }
   alignas(64) RowList rejections;
-  const HashedKeys hashed_keys = hasher_.hash_keys(key_index_, demand, hashed_rows);
-  find_key_runs(hashed_keys, hashed_rows ? 0 : input_.get_row_count(), runs_);
+  const HashedKeys hashed_keys = hasher.hash_keys(key_index_, demand, hashed_rows);
+  find_key_runs(hashed_keys, hashed_rows ? 0 : state_.input->get_row_count(), runs_);
   const BlockKeys keys{.hashed = hashed_keys, .rejections = rejections.data(), .runs = runs_};
 
   const uint16_t* const prefixes = keys.hashed.halves[0].prefixes;
   if (const auto rows = list_sparse_rows(kMinLookupRowInterval, listed_rows, std::mem_fn(&Member::uses_rejections))) {
     for (const size_t row : *rows) rejections[row] = rejection_table_[prefixes[row] * rejection_table_.size() >> 16];
   } else {
-    look_up_prefixes(prefixes, input_.get_row_count(), rejection_table_, rejections.data());
+    look_up_prefixes(prefixes, state_.input->get_row_count(), rejection_table_, rejections.data());
   }
   add_rows(keys);
 }

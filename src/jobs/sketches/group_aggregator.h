@@ -4,15 +4,15 @@
 
 namespace tercet::statistics {
 
-// One thread's tables for a KeyGroup. It hashes each key at most once for all of them.
+// One copy of the tables of a KeyGroup. It hashes each key at most once for all of them.
 class GroupAggregator {
  public:
-  // `state`, `hasher` and `group` must outlive it.
-  GroupAggregator(const ThreadState& state, KeyHasher& hasher, const Schema& schema, const KeyGroup& group);
+  // `state` and `group` must outlive it. `key_index` is that of the group's key in every thread's hasher.
+  GroupAggregator(const ShardState& state, size_t key_index, const KeyGroup& group);
   static size_t get_arena_bytes(const KeyGroup& group);
 
-  // Adds the block that the thread's input and hasher have started.
-  void add_block();
+  // Adds the block that the state's input and `hasher` have started.
+  void add_block(KeyHasher& hasher);
   void finish_output();
 
  private:
@@ -27,8 +27,7 @@ class GroupAggregator {
   std::optional<Rows> list_sparse_rows(size_t row_interval, RowList& rows, auto is_included) const;
   void add_rows(const BlockKeys& keys);
 
-  BlockInput& input_;
-  KeyHasher& hasher_;
+  const ShardState& state_;
   size_t key_index_;
   std::vector<Member> members_;
   std::vector<KeyRun> runs_;  // Of the current block.

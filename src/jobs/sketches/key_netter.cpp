@@ -21,15 +21,15 @@ uint64_t KeyNetter::net_keys(PartialLog::List partials, const PartialSource& oth
         partials.total_size / layout.get_min_entry_bytes() + (other_partials ? expected_count : 0);
     const size_t capacity = depth > 1 ? max_key_count : std::min(max_key_count, expected_count);
     // The remaining eighth of the memory is for a partitioner.
-    const NetTableSize size =
-        is_pilot ? kPilotTableSize : NetTable::choose_size(layout, capacity, table_bytes_ / 8 * 7);
+    const NetTableSize size = is_pilot ? get_pilot_table_size(reduction_.max_list_size)
+                                       : NetTable::choose_size(layout, capacity, table_bytes_ / 8 * 7);
     TableArena arena(budget_, NetTable::get_memory_bytes(layout, size));
     NetTable table(arena, layout, size);
     std::optional<EntryPartitioner> partitioner;
     const PartialConsumer add_partial = [&](ByteSpan partial) {
       while (!partitioner && !(partial = table.merge_partial(partial)).empty()) {
         if (is_pilot) {
-          table.keep_smallest_hashes(kPilotKeyCount);
+          table.keep_smallest_hashes(reduction_.max_list_size);
           continue;
         }
         children.resize(std::clamp<size_t>(4 * max_key_count / size.slot_count, 2, kMaxFanOut));
@@ -44,7 +44,7 @@ uint64_t KeyNetter::net_keys(PartialLog::List partials, const PartialSource& oth
     for (ByteSpan partial; !(partial = log_.pop_partial(partials)).empty();) add_partial(partial);
     if (other_partials) other_partials(add_partial);
     if (!partitioner) {
-      const uint64_t max_hash = is_pilot ? table.keep_smallest_hashes(kPilotKeyCount) : UINT64_MAX;
+      const uint64_t max_hash = is_pilot ? table.keep_smallest_hashes(reduction_.max_list_size) : UINT64_MAX;
       consume(table);
       return max_hash;
     }

@@ -58,15 +58,16 @@ struct BucketFilter {
   std::vector<uint32_t> buckets;
 };
 
-inline constexpr NetTableSize kPilotTableSize{.max_entry_count = 3 * kPilotKeyCount / 2,
-                                              .slot_count = 4 * kPilotKeyCount};
+inline NetTableSize get_pilot_table_size(uint32_t key_count) {
+  return {.max_entry_count = 3 * key_count / 2, .slot_count = 4 * key_count};
+}
 
 // Nets the weights of some keys exactly.
 struct NettingSpec {
   NetLayout layout;
   NetTableSize table_size;
   uint64_t max_hash = UINT64_MAX;
-  bool is_pilot = false;                     // Keeps only the kPilotKeyCount smallest hashes.
+  uint32_t pilot_key_count = 0;              // If not 0, only that many smallest hashes are kept.
   std::vector<BucketFilter> bucket_filters;  // Filter i tests hash half i.
   uint32_t buffer_bytes = 0;                 // Of the EntryPartitioner.
   bool sums_weights = false;                 // Into the Totals.
@@ -75,6 +76,8 @@ struct NettingSpec {
   uint64_t key_multiplier = 0;
   // If so, a key's negative weights have their own entry, whose second hash is even. Nothing then cancels.
   bool separates_signs = false;
+
+  bool is_pilot() const { return pilot_key_count > 0; }
 };
 
 struct Aggregation {
@@ -110,7 +113,9 @@ struct ScanParameters {
   std::vector<WeightSpec> weights;
   TermSet terms;
   std::vector<KeyGroup> groups;
-  uint64_t update_log_bytes = 0;                          // Per thread.
+  // If not 0, the threads share one copy of the tables, in about this many shards. Otherwise each has its own copy.
+  uint32_t shard_count = 0;
+  uint64_t update_log_bytes = 0;                          // Per copy of the tables.
   std::map<JobIndex, std::vector<SliceScan>> job_slices;  // Of incremental jobs, which skip the other slices.
 };
 
@@ -157,7 +162,7 @@ struct Reduction {
   ReductionKind kind = ReductionKind::kSumKeySquares;
   std::variant<CounterRange, NetLayout> input;
   uint64_t expected_key_count = 0;  // Sizes the net table.
-  uint32_t max_list_size = 0;       // Of top buckets, or of heavy keys.
+  uint32_t max_list_size = 0;       // Of top buckets, of heavy keys, or of a pilot's keys.
   double phi = 0;
   std::optional<Int128> total_weight;  // If absent, phi applies to the partition's Totals.
   // For an incremental job: its SummarySeries, its step's partitions, and the keys to take from the summaries.

@@ -13,6 +13,8 @@
 namespace tercet::statistics {
 namespace {
 
+// Scans that several rounds share keep their output until the last of them, in at most this share of the free space.
+constexpr double kSharedOutputDiskShare = 1.0 / 16;
 // Each reducer sends one request to each worker. Beyond a few, requests must be large enough to amortize their cost.
 constexpr double kFreeRequestCount = 256;
 constexpr double kMinRequestBytes = 128 * kKiB;
@@ -45,18 +47,18 @@ double estimate_table_bytes(const Reduction& reduction, double input_bytes) {
 }
 
 // Appends the reducers of one scan to `packed`, and returns the greatest expected input of any.
-double add_reducers(const PackedScan& scan, StageId scan_id, double max_buffer_bytes, const ClusterProfile& cluster,
-                    const SummaryRound* summaries, PackedRound& packed) {
+double add_reducers(std::vector<std::pair<const Step*, const Reduction*>> reductions, StageId scan_id,
+                    double max_buffer_bytes, const ClusterProfile& cluster, const SummaryRound* summaries,
+                    PackedRound& packed) {
   double total_bytes = 0;
   double max_job_bytes = 0;
   double kept_bytes = 0;
-  for (const Step* step : scan.reductions | std::views::keys) {
+  for (const Step* step : reductions | std::views::keys) {
     total_bytes += step->get_partition_bytes();
     kept_bytes += step->kept_bytes / step->reductions.size();
     max_job_bytes = std::max(max_job_bytes, step->expected_bytes);
   }
   // Deals out the reductions by descending size. Those of one job are adjacent, so they go to different tasks.
-  auto reductions = scan.reductions;
   std::ranges::stable_sort(reductions, std::greater(),
                            [](const auto& entry) { return entry.first->get_partition_bytes(); });
   // Summaries are added as they arrive, so they need threads but no buffer.
@@ -87,6 +89,8 @@ double add_reducers(const PackedScan& scan, StageId scan_id, double max_buffer_b
   return max_input_bytes;
 }
 
+uint64_t get_report_bytes(const Step& step) { return step.max_report_bytes + step.reductions.size() * kReductionBytes; }
+
 // Appends `steps` to `groups`, divided until the workers can hold the outputs of each group's scans.
 void divide_by_scan_count(std::span<const Step> steps, const Resources& resources,
                           std::vector<std::span<const Step>>& groups) {
@@ -101,8 +105,8 @@ void divide_by_scan_count(std::span<const Step> steps, const Resources& resource
 
 }  // namespace
 
-PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> scans, std::vector<StageId> scan_ids,
-                       const Resources& resources, const SummaryRound* summaries) {
+PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> scans,
+                       std::span<const StageId> scan_ids, const Resources& resources, const SummaryRound* summaries) {
   PackedRound packed;
   RoundSpec& round = packed.round;
   std::set<std::string> names;
@@ -121,15 +125,19 @@ PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> 
   const double max_buffer_bytes = std::min<double>(resources.task_bytes / 4.0 / resources.scan_thread_count, 64 * kMiB);
   double max_input_bytes = 0;
   for (const auto& [scan, scan_id] : std::views::zip(scans, scan_ids)) {
-    max_input_bytes =
-        std::max(max_input_bytes, add_reducers(scan, scan_id, max_buffer_bytes, resources.cluster, summaries, packed));
+    auto reductions = scan.reductions;
+    std::erase_if(reductions,
+                  [&](const auto& entry) { return &steps.front() > entry.first || entry.first > &steps.back(); });
+    if (reductions.empty()) continue;
+    round.inputs.push_back(scan_id);
+    max_input_bytes = std::max(max_input_bytes, add_reducers(std::move(reductions), scan_id, max_buffer_bytes,
+                                                             resources.cluster, summaries, packed));
   }
   const ReduceParameters parameters{
       .buffer_bytes =
           static_cast<uint64_t>(std::min(2 * max_input_bytes, max_buffer_bytes)) + PartialLog::kMinBufferBytes,
       .table_bytes = static_cast<uint64_t>(std::min<double>(table_bytes, resources.reducer_table_bytes))};
   round.name = boost::join(names, "+");
-  round.inputs = std::move(scan_ids);
   round.stage = {.function = std::string(kReduceFunction),
                  .parameters = encode_message(parameters),
                  .memory_bytes = get_reduce_overhead_bytes() + parameters.buffer_bytes + parameters.table_bytes +
@@ -150,6 +158,9 @@ uint64_t get_prefix_table_bytes(const Query& query, std::set<std::string_view> e
 std::vector<std::span<const Step>> divide_steps(std::span<const Step> steps, const Resources& resources) {
   const uint64_t limit = get_max_round_bytes(resources.cluster);
   std::vector<std::span<const Step>> groups;
+  const double max_shared_output_bytes =
+      kSharedOutputDiskShare * resources.cluster.free_disk_bytes * resources.cluster.worker_count;
+  double output_bytes = 0;
   uint64_t parameter_bytes = 0;
   uint64_t report_bytes = 0;
   std::set<std::string_view> filters;
@@ -162,9 +173,13 @@ std::vector<std::span<const Step>> divide_steps(std::span<const Step> steps, con
     const auto get_parameter_bytes = [&] {
       return size + (filters.contains(where) ? 0 : where.size()) + get_prefix_table_bytes(*step.query, table_names);
     };
-    const uint64_t step_report_bytes = step.max_report_bytes + step.reductions.size() * kReductionBytes + slice_bytes;
-    if (groups.empty() || parameter_bytes + get_parameter_bytes() > limit || report_bytes + step_report_bytes > limit) {
+    const uint64_t step_report_bytes = get_report_bytes(step) + slice_bytes;
+    output_bytes += step.expected_bytes;
+    const bool is_single_round = resources.is_incremental || output_bytes > max_shared_output_bytes;
+    if (groups.empty() || parameter_bytes + get_parameter_bytes() > limit ||
+        (is_single_round && report_bytes + step_report_bytes > limit)) {
       groups.emplace_back(&step, 0);
+      output_bytes = step.expected_bytes;
       parameter_bytes = report_bytes = 0;
       filters.clear();
       table_names.clear();
@@ -177,6 +192,20 @@ std::vector<std::span<const Step>> divide_steps(std::span<const Step> steps, con
   }
   for (const std::span<const Step> group : std::exchange(groups, {})) divide_by_scan_count(group, resources, groups);
   return groups;
+}
+
+std::vector<std::span<const Step>> divide_into_rounds(std::span<const Step> steps, const Resources& resources) {
+  std::vector<std::span<const Step>> rounds;
+  uint64_t report_bytes = 0;
+  for (const Step& step : steps) {
+    report_bytes += get_report_bytes(step);
+    if (rounds.empty() || report_bytes > get_max_round_bytes(resources.cluster)) {
+      rounds.emplace_back(&step, 0);
+      report_bytes = get_report_bytes(step);
+    }
+    rounds.back() = {rounds.back().data(), rounds.back().size() + 1};
+  }
+  return rounds;
 }
 
 }  // namespace tercet::statistics

@@ -5,6 +5,7 @@
 #include "base/message.h"
 #include "jobs/sketches/aggregator.h"
 #include "jobs/sketches/tasks.h"
+#include "planning/memory_cap.h"
 
 namespace tercet::statistics {
 namespace {
@@ -13,7 +14,12 @@ namespace {
 // meanwhile, which is worth less than saving a scan.
 constexpr double kPreferredMemoryShare = 0.22;
 constexpr double kMaxMemoryShare = 0.65;
-// An UpdateLog pays if the counters exceed the cache. journal/statistics-one-pass.md has the tuning.
+constexpr double kExclusiveMemoryShare = 0.9;
+// Above this share, the threads share one copy of the tables.
+constexpr double kMaxReplicatedMemoryShare = 0.3;
+// With fewer shards, the threads would often wait for each other.
+constexpr uint32_t kShardsPerThread = 3;
+// An UpdateLog pays if the counters exceed the cache. journal/design/statistics-one-pass.md has the tuning.
 constexpr size_t kMaxCachedCounterBytes = 2 * kMiB;
 constexpr size_t kMinUpdateLogBytes = kMiB;
 constexpr size_t kUsefulUpdateLogBytes = 5 * kMiB;  // Worth exceeding the preferred share.
@@ -24,18 +30,16 @@ constexpr double kMinRecordsPerSlot = 32;
 
 struct PackingPolicy {
   double max_memory_share = kMaxMemoryShare;
+  bool shares_tables = false;  // Among the threads.
   uint64_t max_partition_buffer_bytes = kMaxPartialBytes;
   bool has_dense_tables = false;
 };
 
-// Alternatives to the default policy that can save scans, in ascending order of CPU cost.
+// Policies that can save scans, in ascending order of CPU cost.
 constexpr std::array<PackingPolicy, 3> kCompactPolicies{
-    {{.max_memory_share = 0.9, .max_partition_buffer_bytes = 8 * kKiB},
-     {.max_memory_share = 0.9, .max_partition_buffer_bytes = 2 * kKiB, .has_dense_tables = true},
-     {.max_memory_share = 0.9, .max_partition_buffer_bytes = 512, .has_dense_tables = true}}};
-// They apply from this memory cap, and below this cap per scan thread.
-constexpr uint64_t kMinCompactCapBytes = 128 * kMiB;
-constexpr uint64_t kMaxCompactThreadCapBytes = 256 * kMiB;
+    {{.shares_tables = true, .max_partition_buffer_bytes = 8 * kKiB},
+     {.shares_tables = true, .max_partition_buffer_bytes = 2 * kKiB, .has_dense_tables = true},
+     {.shares_tables = true, .max_partition_buffer_bytes = 512, .has_dense_tables = true}}};
 
 struct KeyedAggregation {
   const KeySpec* key = nullptr;
@@ -45,28 +49,33 @@ struct KeyedAggregation {
 
 class ScanBuilder {
  public:
-  ScanBuilder(const Resources& resources, double max_memory_share)
+  ScanBuilder(const Resources& resources, const PackingPolicy& policy)
       : resources_(&resources),
-        max_memory_share_(max_memory_share),
+        max_memory_share_(policy.max_memory_share),
+        copy_count_(policy.shares_tables ? 1 : resources.scan_thread_count),
         thread_bytes_(get_scan_overhead_bytes(resources.schema)) {}
 
-  // Returns false, and changes nothing, if the scan is not empty and a thread would exceed `max_bytes`.
-  bool try_add_aggregation(const KeyedAggregation& entry, double max_bytes) {
+  // Returns false, and changes nothing, if the scan is not empty and would exceed its share of the memory.
+  bool try_add_aggregation(const KeyedAggregation& entry) {
     const Query& query = *entry.step->query;
     const size_t rejection_bytes = get_rejection_table_size(entry.aggregation) * sizeof(uint16_t);
     const bool starts_group = jobs_.empty() || parameters_.groups.back().key != *entry.key ||
                               (rejection_bytes > 0 && group_filter_count_ == kMaxGroupFilterCount);
     const size_t old_rejection_bytes = starts_group ? 0 : group_rejection_bytes_;
-    size_t size =
+    const size_t table_bytes =
         get_aggregation_bytes(entry.aggregation) + rejection_bytes - std::min(rejection_bytes, old_rejection_bytes);
+    size_t size = 0;
     if (!std::ranges::contains(parameters_.filters, query.job.where)) size += query.filter_bytes;
     if (!std::ranges::contains(parameters_.weights, query.weight))
       size += BlockInput::get_weight_bytes(resources_->schema);
     const size_t term_bytes = starts_group ? get_term_bytes(query) : term_bytes_;
     size += term_bytes - term_bytes_;
-    if (!jobs_.empty() && thread_bytes_ + size > max_bytes) return false;
+    if (!jobs_.empty() &&
+        resources_->scan_thread_count * size + copy_count_ * table_bytes > get_spare_bytes(max_memory_share_))
+      return false;
 
     thread_bytes_ += size;
+    table_bytes_ += table_bytes;
     term_bytes_ = term_bytes;
     if (!std::holds_alternative<NettingSpec>(entry.aggregation.table))
       counter_bytes_ += get_arena_bytes(entry.aggregation);
@@ -87,25 +96,29 @@ class ScanBuilder {
 
   PackedScan finish_scan() && {
     const uint32_t thread_count = resources_->scan_thread_count;
-    const auto get_spare_bytes = [&](double share) -> size_t {
-      return std::max(0.0, share * resources_->task_bytes / thread_count - thread_bytes_);
-    };
-    // A scan that is far above the preferred share excludes a reducer in any case.
-    const size_t preferred_bytes =
-        get_spare_bytes(2 * kPreferredMemoryShare) == 0 ? kMaxUpdateLogBytes : get_spare_bytes(kPreferredMemoryShare);
-    const size_t log_bytes = std::min(std::clamp(preferred_bytes, kUsefulUpdateLogBytes, kMaxUpdateLogBytes),
-                                      get_spare_bytes(max_memory_share_));
+    if (copy_count_ < thread_count) parameters_.shard_count = kShardsPerThread * thread_count;
+    const size_t log_bytes = std::min(
+        std::clamp(get_spare_bytes(kPreferredMemoryShare) / copy_count_, kUsefulUpdateLogBytes, kMaxUpdateLogBytes),
+        get_spare_bytes(max_memory_share_) / copy_count_);
     if (counter_bytes_ > kMaxCachedCounterBytes && log_bytes >= kMinUpdateLogBytes)
       parameters_.update_log_bytes = log_bytes;
     return {.stage = {.function = std::string(kScanFunction),
                       .parameters = encode_message(parameters_),
-                      .memory_bytes = thread_count * (thread_bytes_ + parameters_.update_log_bytes),
+                      .memory_bytes = get_memory_bytes(),
                       .thread_count = thread_count,
                       .jobs = {std::from_range, jobs_}},
             .reductions = std::move(reductions_)};
   }
 
  private:
+  size_t get_memory_bytes() const {
+    return resources_->scan_thread_count * thread_bytes_ + copy_count_ * (table_bytes_ + parameters_.update_log_bytes);
+  }
+
+  size_t get_spare_bytes(double memory_share) const {
+    return std::max(0.0, memory_share * resources_->task_bytes - get_memory_bytes());
+  }
+
   // Returns a thread's memory for the scan's terms and those of `query`.
   size_t get_term_bytes(const Query& query) const {
     if (std::ranges::none_of(query.key, is_computed_term)) return term_bytes_;
@@ -126,8 +139,10 @@ class ScanBuilder {
 
   const Resources* resources_;
   double max_memory_share_;
+  uint32_t copy_count_;  // Of the tables.
   ScanParameters parameters_;
-  size_t thread_bytes_;
+  size_t thread_bytes_;  // Apart from the tables.
+  size_t table_bytes_ = 0;
   size_t term_bytes_ = 0;
   size_t counter_bytes_ = 0;
   // Of the last group.
@@ -155,7 +170,7 @@ void compact_net_tables(std::span<KeyedAggregation> entries, double max_bytes) {
 void limit_net_tables(std::span<KeyedAggregation> entries, const PackingPolicy& policy) {
   for (KeyedAggregation& entry : entries) {
     auto* netting = std::get_if<NettingSpec>(&entry.aggregation.table);
-    if (netting == nullptr || netting->is_pilot) continue;
+    if (netting == nullptr || netting->is_pilot()) continue;
     netting->buffer_bytes = std::min<uint64_t>(netting->buffer_bytes,
                                                policy.max_partition_buffer_bytes * entry.aggregation.partition_count);
     if (policy.has_dense_tables)
@@ -171,38 +186,42 @@ std::vector<PackedScan> pack_with_policy(std::span<const Step> steps, const Reso
   }
   // Keys are ordered by their columns, so that a scan reads few of them.
   std::ranges::stable_sort(entries, {}, [](const KeyedAggregation& entry) -> const KeySpec& { return *entry.key; });
-  const double thread_bytes = static_cast<double>(resources.task_bytes) / resources.scan_thread_count;
-  compact_net_tables(entries, std::min(kMaxSparseBytes, kMaxMemoryShare / 2 * thread_bytes));
+  const double copy_bytes =
+      static_cast<double>(resources.task_bytes) / (policy.shares_tables ? 1 : resources.scan_thread_count);
+  compact_net_tables(entries, std::min(kMaxSparseBytes, kMaxMemoryShare / 2 * copy_bytes));
   limit_net_tables(entries, policy);
   std::vector<PackedScan> scans;
-  ScanBuilder builder(resources, policy.max_memory_share);
+  ScanBuilder builder(resources, policy);
   for (const KeyedAggregation& entry : entries) {
-    while (!builder.try_add_aggregation(entry, policy.max_memory_share * thread_bytes)) {
-      scans.push_back(std::exchange(builder, ScanBuilder(resources, policy.max_memory_share)).finish_scan());
+    while (!builder.try_add_aggregation(entry)) {
+      scans.push_back(std::exchange(builder, ScanBuilder(resources, policy)).finish_scan());
     }
   }
   scans.push_back(std::move(builder).finish_scan());
   return scans;
 }
 
-// Returns whether saving a scan justifies a compact policy and fewer threads.
-bool should_minimize_scans(const Resources& resources) {
-  const uint64_t cap_bytes = resources.cluster.memory_cap_bytes;
-  return resources.stored_bytes > cap_bytes * resources.cluster.worker_count && cap_bytes >= kMinCompactCapBytes &&
-         cap_bytes / resources.scan_thread_count < kMaxCompactThreadCapBytes;
+size_t count_keys(std::span<const Step> steps) {
+  std::set<KeySpec> keys;
+  for (const Step& step : steps) keys.insert_range(step.aggregations | std::views::keys);
+  return keys.size();
 }
 
 }  // namespace
 
 std::vector<PackedScan> pack_scans(std::span<const Step> steps, const Resources& resources) {
   std::vector<PackedScan> best_scans = pack_with_policy(steps, resources, {});
-  if (!should_minimize_scans(resources)) return best_scans;
-  // Each thread has its own copy of the tables. Among packings with equal scan counts, the first is the fastest.
-  for (Resources reduced = resources; reduced.scan_thread_count > 0;
-       reduced.scan_thread_count = reduced.scan_thread_count * 3 / 4) {
-    for (const PackingPolicy& policy : kCompactPolicies) {
+  const bool is_large =
+      best_scans.size() > 1 || best_scans[0].stage.memory_bytes > kMaxReplicatedMemoryShare * resources.task_bytes;
+  if (is_large && resources.scan_thread_count > 1 && count_keys(steps) >= resources.scan_thread_count)
+    best_scans = pack_with_policy(steps, resources, {.shares_tables = true});
+  if (!exceeds_worker_memory(resources.stored_bytes, resources.cluster)) return best_scans;
+  // Among packings with equal scan counts, the first is the fastest.
+  for (const double memory_share : {kMaxMemoryShare, kExclusiveMemoryShare}) {
+    for (PackingPolicy policy : kCompactPolicies) {
       if (best_scans.size() == 1) return best_scans;
-      std::vector<PackedScan> scans = pack_with_policy(steps, reduced, policy);
+      policy.max_memory_share = memory_share;
+      std::vector<PackedScan> scans = pack_with_policy(steps, resources, policy);
       if (scans.size() < best_scans.size()) best_scans = std::move(scans);
     }
   }

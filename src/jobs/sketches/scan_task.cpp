@@ -1,7 +1,7 @@
 #include <ranges>
 
 #include "base/message.h"
-#include "jobs/sketches/group_aggregator.h"
+#include "jobs/sketches/sharded_tables.h"
 #include "jobs/sketches/tasks.h"
 
 namespace tercet::statistics {
@@ -9,40 +9,34 @@ namespace {
 
 class SketchScanThread final : public ScanThread {
  public:
-  SketchScanThread(TaskContext& context, const ScanParameters& parameters, const TermEvaluator& terms)
-      : arena_(context.get_memory(),
-               std::ranges::fold_left(parameters.groups | std::views::transform(GroupAggregator::get_arena_bytes),
-                                      size_t{0}, std::plus())),
-        update_log_(context.get_memory(), parameters.update_log_bytes),
+  SketchScanThread(TaskContext& context, const ScanParameters& parameters, const TermEvaluator& terms,
+                   std::shared_ptr<ShardedTables> tables)
+      : tables_(std::move(tables)),
         input_(context.get_memory(), context.get_schema(), parameters),
         term_block_(context.get_memory(), terms),
         hasher_(context.get_memory(), terms.get_record_word_count(), terms.get_computed_word_count()),
-        state_{.budget = context.get_memory(),
-               .arena = arena_,
-               .update_log = update_log_,
-               .input = input_,
-               .output = context.open_output()} {
-    for (const KeyGroup& group : parameters.groups) groups_.emplace_back(state_, hasher_, context.get_schema(), group);
+        output_(context.open_output()) {
+    for (const KeyGroup& group : parameters.groups) {
+      hasher_.register_key({context.get_schema(), group.key.terms}, group.words,
+                           derive_cipher_key(group.key.seed, group.key.function_index));
+    }
   }
 
   void add_block(const ScannedBlock& scanned, ScanFilters& filters) override {
     input_.start_block(*scanned.block, filters);
     term_block_.start_block(*scanned.block);
     hasher_.start_block(term_block_, input_.get_insertions().data());
-    std::ranges::for_each(groups_, &GroupAggregator::add_block);
-    update_log_.finish_block();
+    tables_->add_block(input_, hasher_, output_);
   }
 
-  void finish_scan() override { std::ranges::for_each(groups_, &GroupAggregator::finish_output); }
+  void finish_scan() override { tables_->finish_thread(output_); }
 
  private:
-  TableArena arena_;
-  UpdateLog update_log_;
+  std::shared_ptr<ShardedTables> tables_;
   BlockInput input_;
   TermBlock term_block_;
   KeyHasher hasher_;
-  ThreadState state_;
-  std::vector<GroupAggregator> groups_;
+  ChunkWriter& output_;
 };
 
 // Leaves the aggregations that need the slice, with its keys.
@@ -75,7 +69,8 @@ class SketchScan final : public ScanConsumer {
       : context_(context),
         parameters_(
             select_slice(decode_message<ScanParameters>(context.get_stage_parameters()), context.get_slice_index())),
-        terms_(context.get_memory(), context.get_schema(), parameters_.terms) {}
+        terms_(context.get_memory(), context.get_schema(), parameters_.terms),
+        shared_tables_(parameters_.shard_count > 0 ? create_tables(context.get_thread_count()) : nullptr) {}
 
   ScanDeclaration declare_scan() const override {
     ScanDeclaration declaration{.filters = parameters_.filters};
@@ -89,13 +84,19 @@ class SketchScan final : public ScanConsumer {
   }
 
   std::unique_ptr<ScanThread> open_thread(size_t /*thread_index*/) override {
-    return std::make_unique<SketchScanThread>(context_, parameters_, terms_);
+    return std::make_unique<SketchScanThread>(context_, parameters_, terms_,
+                                              shared_tables_ ? shared_tables_ : create_tables(1));
   }
 
  private:
+  std::shared_ptr<ShardedTables> create_tables(size_t thread_count) const {
+    return std::make_shared<ShardedTables>(context_.get_memory(), parameters_, thread_count);
+  }
+
   TaskContext& context_;
   ScanParameters parameters_;
   TermEvaluator terms_;
+  std::shared_ptr<ShardedTables> shared_tables_;
 };
 
 }  // namespace

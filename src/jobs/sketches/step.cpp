@@ -42,7 +42,7 @@ uint64_t get_max_net_table_bytes(const Query& query, const Resources& resources,
 
 NetTableSize choose_table_size(const Query& query, const Resources& resources, NettingLoad load,
                                const NettingSpec& netting) {
-  if (netting.is_pilot) return kPilotTableSize;
+  if (netting.is_pilot()) return get_pilot_table_size(netting.pilot_key_count);
   // A table that holds most of a producer's keys pays only if they repeat. Any other is a combiner for hot keys.
   const bool has_repeated_keys = load.record_count > 16 * load.key_count;
   const double local_record_count = load.record_count / resources.producer_count;
@@ -73,9 +73,9 @@ double estimate_entry_count(const Query& query, const Resources& resources, cons
   const double hot_entry_count = std::min<double>(load.hot_key_count * producer_count, resources.record_count);
   // A producer sends a key only once if its table holds them all.
   const bool can_hold_keys =
-      netting.is_pilot || load.key_count <= NetTable::choose_size(netting.layout, SIZE_MAX,
-                                                                  get_max_net_table_bytes(query, resources, netting))
-                                                .max_entry_count;
+      netting.is_pilot() || load.key_count <= NetTable::choose_size(netting.layout, SIZE_MAX,
+                                                                    get_max_net_table_bytes(query, resources, netting))
+                                                  .max_entry_count;
   return std::min<double>(load.record_count, can_hold_keys ? load.key_count * producer_count : INFINITY) +
          hot_entry_count;
 }
@@ -163,7 +163,7 @@ Step build_netting_step(std::string name, const Query& query, const Resources& r
                         NettingLoad load, Reduction reduction, uint32_t function_index) {
   const bool nets_all_keys = netting.max_hash == UINT64_MAX && netting.bucket_filters.empty();
   const bool has_short_sums = query.weight_bit_count + std::bit_width(resources.record_count) < 64;
-  if (nets_all_keys && !netting.is_pilot && netting.layout.key_word_count == 0 && query.has_short_key &&
+  if (nets_all_keys && !netting.is_pilot() && netting.layout.key_word_count == 0 && query.has_short_key &&
       has_short_sums && !resources.is_incremental) {
     netting.layout = {.is_wide = false};
     netting.key_multiplier = mix_bits(query.job.seed) | 1;
@@ -177,8 +177,8 @@ Step build_netting_step(std::string name, const Query& query, const Resources& r
   const double partition_bytes =
       std::clamp(kMinPartialBytes * producer_count, kPartitionBytes, resources.cluster.memory_cap_bytes / 4.0);
   const double max_partition_count =
-      netting.is_pilot ? 1 : std::max(kMinPartitionLimit, 2.0 * resources.cluster.worker_count);
-  step.is_full_shuffle = !netting.is_pilot && resources.record_count > kMaxSmallRecordCount &&
+      netting.is_pilot() ? 1 : std::max(kMinPartitionLimit, 2.0 * resources.cluster.worker_count);
+  step.is_full_shuffle = !netting.is_pilot() && resources.record_count > kMaxSmallRecordCount &&
                          entry_count >= kMinFullShuffleShare * resources.record_count;
   // Otherwise one lost task would be charged a whole round.
   const double min_partition_count = step.is_full_shuffle ? 2 : 1;
@@ -190,7 +190,7 @@ Step build_netting_step(std::string name, const Query& query, const Resources& r
   step.nets_all_keys = nets_all_keys;
   netting.sums_weights = reduction.phi > 0 && !reduction.total_weight;
   Aggregation aggregation{.job = query.job.index};
-  aggregation.hash_half = netting.is_pilot ? 1 : 0;
+  aggregation.hash_half = netting.is_pilot() ? 1 : 0;
   aggregation.partition_count = partition_count;
   aggregation.totals_partition_count = netting.sums_weights ? aggregation.partition_count : 0;
   reduction.input = netting.layout;
@@ -229,7 +229,7 @@ void size_net_table(Step& step, const Resources& resources, NettingLoad load) {
   const double buffer_bytes =
       std::clamp(2 * estimate_netting_bytes(query, resources, netting, load) / resources.producer_count,
                  2 * kKiB * partition_count, kMaxPartialBytes * partition_count);
-  netting.buffer_bytes = std::min({buffer_bytes, netting.is_pilot ? kMinPartialBytes : kMaxBufferBytes,
+  netting.buffer_bytes = std::min({buffer_bytes, netting.is_pilot() ? kMinPartialBytes : kMaxBufferBytes,
                                    resources.get_max_table_bytes(query) / 4.0});
   for (Reduction& reduction : step.reductions) {
     reduction.expected_key_count = std::max<uint64_t>(

@@ -21,7 +21,7 @@ uint64_t hash_step(const Step& step) {
   const auto& [key, aggregation] = step.aggregations[0];
   writer(key.function_index, aggregation.hash_half, aggregation.totals_partition_count > 0);
   if (const auto* netting = std::get_if<NettingSpec>(&aggregation.table)) {
-    writer(netting->layout, netting->is_pilot, netting->sums_weights, netting->key_multiplier);
+    writer(netting->layout, netting->pilot_key_count, netting->sums_weights, netting->key_multiplier);
     if (!step.select_slice_keys) writer(netting->max_hash, netting->bucket_filters);
   } else {
     for (const Reduction& reduction : step.reductions) writer(reduction.input);

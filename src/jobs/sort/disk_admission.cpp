@@ -1,5 +1,5 @@
 // A sample is sparse, so its rows compress no better than the sorted rows, and can compress far worse. If it is the
-// only evidence against a sort, a probe sorts a few whole ranges. See journal/size-probes.md.
+// only evidence against a sort, a probe sorts a few whole ranges. See journal/design/size-probes.md.
 #include "jobs/sort/disk_admission.h"
 
 #include <cmath>

@@ -25,7 +25,7 @@ class DiskBudget {
   // Returns the share of the next shuffle at the end of each of its key windows. All its parts have `part_bytes`.
   std::vector<double> list_window_ends(double shuffle_bytes, double part_bytes) const;
 
-  // These three are for a sort whose shuffle, and output, take `shuffle_bytes`.
+  // The methods of this block are for a sort whose shuffle, and output, take `shuffle_bytes`.
   DiskDemand get_demand(double shuffle_bytes, bool has_rank) const;
   // Accepts the sort, or returns why it does not fit.
   std::expected<void, std::string> reserve_bytes(double shuffle_bytes, bool has_rank);

@@ -14,14 +14,12 @@ namespace {
 // Shares of the task memory.
 constexpr double kPartMemoryShare = 0.36;
 constexpr double kWholeShuffleShare = 0.45;  // A smaller shuffle stays in memory without windows.
-// What a thread of a routing scan needs besides its partition buffers.
-constexpr double kScanThreadBytes = 3 * kMiB;
 // A finished window's size on the worker that has the most of it, relative to the mean.
 constexpr double kResidentMargin = 1.15;
 // Of the ledger commits and the barrier of a window, the time that the next window does not hide.
 constexpr double kWindowSeconds = 0.03;
 // Per worker. Smaller windows cost more CPU time than shuffle files that stay in the page cache.
-constexpr double kMinCachedWindowBytes = 12 * kMiB;
+constexpr double kMinCachedWindowBytes = 10 * kMiB;
 // A boundary within a key of a larger share of a window would make two scans read all rows of that key.
 constexpr double kMaxDividedKeyShare = 0.05;
 // From this task memory on, a window is large even if many are open. Their scans, transfers and exports then overlap.
@@ -73,7 +71,8 @@ WindowSizing::WindowSizing(const DatasetProfile& dataset, const ClusterProfile& 
   const auto task_bytes = static_cast<double>(cluster.task_memory_bytes);
   cache_bytes_ = std::min((has_large_windows_ ? kReadAheadCacheFactor : kWindowBufferMargin) * boundary_bytes_,
                           kMaxBoundaryCacheShare * task_bytes);
-  const double scan_bytes = cache_bytes_ + kWindowPartitionShare * task_bytes + cluster.thread_count * kScanThreadBytes;
+  const double scan_bytes = cache_bytes_ + kWindowPartitionShare * task_bytes +
+                            static_cast<double>(choose_window_thread_count(cluster) * kScanThreadBytes);
   window_bytes_ = cluster.worker_count * std::max((1 - kPartMemoryShare) * task_bytes - scan_bytes, 0.0) /
                   (kWindowBufferMargin + static_cast<double>(open_window_count_ - 1) * kResidentMargin);
   if (evaluate_failpoint("sort.force_windows")) window_bytes_ = stored_bytes_ / kForcedWindowCount;

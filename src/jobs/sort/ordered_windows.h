@@ -1,5 +1,5 @@
 // Key windows that each read only their own rows of the ordered segments, and whose shuffles stay in memory.
-// journal/ordered-key-windows.md has the measurements.
+// journal/design/ordered-key-windows.md has the measurements.
 #pragma once
 
 #include "jobs/sort/storage_order.h"
@@ -32,7 +32,7 @@ class WindowSizing {
   std::vector<uint32_t> sort_key_words_;
   size_t word_count_;
   double ordered_share_;
-  // These three are of the ordered segments that remain after pruning.
+  // The counts and `stored_bytes_` are of the ordered segments that remain after pruning.
   double record_count_;
   double stored_bytes_;
   double run_count_;

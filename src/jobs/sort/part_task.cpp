@@ -1,11 +1,9 @@
-#include <condition_variable>
-
 #include "base/failpoint.h"
 #include "base/message.h"
 #include "base/parallel.h"
+#include "jobs/sort/range_output.h"
 #include "jobs/sort/range_refiner.h"
 #include "jobs/sort/slice_exchange.h"
-#include "jobs/sort/sorted_output.h"
 #include "jobs/task_sorter.h"
 
 namespace tercet {
@@ -66,8 +64,15 @@ class ConcatenatedReader final : public ChunkReader {
   Chunk chunk_;
 };
 
-// Receives a part's slices into the store, still encoded. Its threads then sort one range each, and output them in
-// turn.
+size_t count_free_bytes(TaskContext& context, const PartParameters& parameters) {
+  const size_t thread_count = context.get_thread_count();
+  const size_t used_bytes =
+      get_part_task_bytes(context.get_schema(), parameters.spec, thread_count, parameters.refined_range_count) +
+      thread_count * parameters.sorter_bytes + parameters.store_bytes;
+  return std::max(context.get_memory().get_limit_bytes(), used_bytes) - used_bytes;
+}
+
+// Receives a part's slices into the store, still encoded. Its threads then sort one range at a time.
 class PartSorter {
  public:
   PartSorter(TaskContext& context, const PartParameters& parameters)
@@ -75,7 +80,7 @@ class PartSorter {
         parameters_(parameters),
         spec_(parameters.spec),
         range_count_(std::max(parameters.range_count, parameters.refined_range_count)),
-        outputs_(context, spec_, parameters.dictionary_bytes),
+        output_(context, parameters, count_free_bytes(context, parameters)),
         counts_{.input_totals = std::vector<RecordTotals>(spec_.outputs.size())} {
     if (parameters.store_bytes == 0) return;
     const size_t input_range_count = parameters.refined_range_count > 0 ? RangeRefiner::kInputRangeCount : 0;
@@ -91,7 +96,7 @@ class PartSorter {
     } else {
       sort_single_range(reader);
     }
-    std::vector<PartReport> reports = outputs_.finish_parts();
+    std::vector<PartReport> reports = output_.finish_parts();
     for (size_t index = 0; index < reports.size(); ++index) reports[index].input = counts_.input_totals[index];
     return reports;
   }
@@ -141,7 +146,7 @@ class PartSorter {
     const auto sorter = create_sorter(parameters_.sorter_bytes);
     Block block(context_.get_memory(), spec_.get_word_count());
     receive_chunks(reader, [&](size_t, ByteSpan slice) { add_slice_rows(slice, block, *sorter); });
-    output_range(0, *sorter);
+    output_.write_ranges([&](size_t range, const auto& get_outputs) { output_range(range, *sorter, get_outputs); });
   }
 
   void store_slices(ChunkReader& reader, SliceStore& store) {
@@ -163,7 +168,8 @@ class PartSorter {
     uint64_t row_count = 0;
     for (size_t range = 0; range < range_count_; ++range) row_count = std::max(row_count, store.get_row_count(range));
     const size_t free_bytes = context_.get_memory().get_available_bytes();
-    const size_t fixed_bytes = get_part_task_bytes(context_.get_schema(), spec_, thread_count, 0);
+    const size_t fixed_bytes =
+        get_part_task_bytes(context_.get_schema(), spec_, thread_count, 0) + output_.get_fragment_bytes();
     const size_t available_bytes = (free_bytes - std::min(free_bytes, fixed_bytes)) / thread_count;
     if (evaluate_failpoint("sort.force_spill")) return parameters_.sorter_bytes;
     return std::max(parameters_.sorter_bytes,
@@ -173,45 +179,35 @@ class PartSorter {
   void sort_stored_ranges(SliceStore& store) {
     const size_t thread_count = std::min(context_.get_thread_count(), range_count_);
     const size_t sorter_bytes = choose_sorter_bytes(store, thread_count);
-    std::atomic<size_t> next_range = 0;
     run_in_parallel(thread_count, [&](size_t) {
-      try {
-        const auto sorter = create_sorter(sorter_bytes);
-        Block block(context_.get_memory(), spec_.get_word_count());
-        ScratchArray<uint8_t> buffer(context_.get_memory(), SliceStore::kReadBufferBytes);
-        for (size_t range = next_range++; range < range_count_ && !failure_.stop_requested(); range = next_range++) {
-          sorter->narrow_bounds(store.get_bounds(range));
-          store.take_slices(range, buffer, [&](ByteSpan slice) { add_slice_rows(slice, block, *sorter); });
-          output_range(range, *sorter);
-        }
-      } catch (...) {
-        failure_.request_stop();
-        throw;
-      }
+      const auto sorter = create_sorter(sorter_bytes);
+      Block block(context_.get_memory(), spec_.get_word_count());
+      ScratchArray<uint8_t> buffer(context_.get_memory(), SliceStore::kReadBufferBytes);
+      output_.write_ranges([&](size_t range, const auto& get_outputs) {
+        sorter->narrow_bounds(store.get_bounds(range));
+        store.take_slices(range, buffer, [&](ByteSpan slice) { add_slice_rows(slice, block, *sorter); });
+        output_range(range, *sorter, get_outputs);
+      });
     });
   }
 
-  // Sorts the range, and outputs it once the ranges before it are. Returns early if another thread has failed.
-  void output_range(size_t range, ExternalSorter& sorter) {
-    BlockView* block = sorter.read_next_block();
-    std::unique_lock lock(output_mutex_);
-    if (!output_condition_.wait(lock, failure_.get_token(), [&] { return next_output_range_ == range; })) return;
+  void output_range(size_t range, ExternalSorter& sorter, const RangeOutput::OutputGetter& get_outputs) const {
+    BlockView* block = sorter.read_next_block();  // Sorts the range before `get_outputs` waits.
+    SortedOutputs& outputs = get_outputs();
     if (const auto entry = counts_.counted_ranges.find(range); entry != counts_.counted_ranges.end()) {
-      output_counted_range(entry->second);
+      output_counted_range(entry->second, outputs);
     }
-    for (; block != nullptr; block = sorter.read_next_block()) outputs_.add_block(*block);
-    ++next_output_range_;
-    output_condition_.notify_all();
+    for (; block != nullptr; block = sorter.read_next_block()) outputs.add_block(*block);
   }
 
   // Each share has the same number of cancelling pairs, and of the remaining copies, to within one.
-  void output_counted_range(const CountedRange& counted) {
+  static void output_counted_range(const CountedRange& counted, SortedOutputs& outputs) {
     const auto get_share = [&](uint64_t count) {
       return count / counted.share_count + (counted.share < count % counted.share_count ? 1 : 0);
     };
     const uint64_t pair_count = std::min(counted.insertion_count, counted.retraction_count);
-    outputs_.add_copies(counted.record, get_share(pair_count) + get_share(counted.insertion_count - pair_count),
-                        get_share(pair_count) + get_share(counted.retraction_count - pair_count));
+    outputs.add_copies(counted.record, get_share(pair_count) + get_share(counted.insertion_count - pair_count),
+                       get_share(pair_count) + get_share(counted.retraction_count - pair_count));
   }
 
   TaskContext& context_;
@@ -219,17 +215,12 @@ class PartSorter {
   const SortSpec& spec_;
   const size_t range_count_;
   const bool alters_records_ = evaluate_failpoint("bug.alter_sorted_records");
-  SortedOutputs outputs_;
+  RangeOutput output_;
   std::optional<SliceStore> store_;
   std::optional<Block> counted_slice_;
   uint32_t producer_index_ = UINT32_MAX;  // Of the last chunk.
   ReceivedCounts counts_;
   ReceivedCounts committed_counts_;  // Without the chunks of producer_index_.
-
-  std::stop_source failure_;
-  std::mutex output_mutex_;
-  std::condition_variable_any output_condition_;
-  size_t next_output_range_ = 0;
 };
 
 }  // namespace
@@ -243,9 +234,11 @@ Bytes sort_part(TaskContext& context) {
     parameters.store_bytes = has_store ? std::min(parameters.store_bytes, SliceStore::kMinMemoryBytes) : 0;
   }
   if (parameters.first_part > 0) evaluate_failpoint("sort.before_later_window");
-  const uint32_t part = parameters.first_part + context.get_task_index();
+  const bool is_recovery = !context.get_task_parameters().empty();
+  const uint32_t part = is_recovery ? decode_message<KeyWindow>(context.get_task_parameters()).first_part
+                                    : parameters.first_part + context.get_task_index();
   std::vector<PartitionRange> partitions = list_window_partitions(parameters.spec, {part, part + 1});
-  if (part != parameters.first_part) partitions.pop_back();
+  if (is_recovery || part != parameters.first_part) partitions.pop_back();
   ConcatenatedReader reader(context, parameters.route_stages, std::move(partitions));
   return encode_message(PartSorter(context, parameters).sort_part(reader));
 }

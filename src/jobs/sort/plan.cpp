@@ -4,6 +4,7 @@
 #include "base/message.h"
 #include "base/units.h"
 #include "jobs/sort/plan_run.h"
+#include "jobs/sort/thread_choice.h"
 #include "planning/disk_demand.h"
 #include "planning/memory_cap.h"
 #include "task/worker_memory.h"
@@ -146,7 +147,8 @@ PlanningResult plan_sort_jobs(std::span<const JobSpec> jobs, const DatasetProfil
                               const ClusterProfile& cluster) {
   PlanningResult result;
   ClusterProfile remaining_cluster = cluster;
-  auto planner = std::make_unique<SortPlanner>(dataset, cluster);
+  remaining_cluster.thread_count = choose_sort_thread_count(jobs, dataset, cluster);
+  auto planner = std::make_unique<SortPlanner>(dataset, remaining_cluster);
   for (const JobSpec& job : jobs) {
     try {
       JobEstimate& estimate = result.estimates[job.index] = planner->add_job(job);

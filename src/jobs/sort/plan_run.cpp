@@ -9,6 +9,7 @@
 #include "base/failpoint.h"
 #include "base/message.h"
 #include "jobs/sort/disk_admission.h"
+#include "jobs/sort/part_recovery.h"
 #include "jobs/sort/result.h"
 #include "planning/time_estimate.h"
 
@@ -21,6 +22,9 @@ constexpr size_t kMaxOpenGroupCount = 2;
 constexpr double kShortGroupBytesPerWorker = 16 * kGiB;
 // Of a key window's size. A sample can be on disk beside the previous wave's shuffles.
 constexpr double kMaxSampleWindowShare = 0.5;
+// A sort joins ordered windows only with the first number of parts in each. Its parts are divided up to the second.
+constexpr uint64_t kMinPartsPerWindow = 2;
+constexpr uint64_t kDividedPartsPerWindow = 6;
 
 // One shuffle, after its sample.
 struct SampledShuffle {
@@ -89,6 +93,8 @@ class SortPlanRun {
       : context_(context), dataset_(dataset), cluster_(cluster), disk_(disk) {}
 
   void run_families(std::span<const SortFamily> families) {
+    context_.set_part_recovery(std::bind_front(&PartRecovery::start_recovery, recovery_),
+                               should_publish_together(cluster_));
     while (!families.empty()) {
       size_t count = 1;
       while (count < families.size() && can_share_sample(families.first(count + 1), dataset_, cluster_)) ++count;
@@ -145,11 +151,17 @@ class SortPlanRun {
         continue;
       const WindowSizing& sizing = (members.empty() ? shuffle : members[0])->sizing->get_window_sizing();
       // A part that spans several windows would make their scans overlap.
-      const uint32_t min_part_count = evaluate_failpoint("sort.force_windows")
-                                          ? 0
-                                          : 2 * sizing.count_windows(build_whole_group(members).shuffle_bytes);
-      if (!members.empty() && shuffle->sort.shape.counts.part_count < min_part_count) continue;
-      sorts.push_back(shuffle->sort);
+      const uint32_t window_count = members.empty() || evaluate_failpoint("sort.force_windows")
+                                        ? 0
+                                        : sizing.count_windows(build_whole_group(members).shuffle_bytes);
+      RoutedSort sort = shuffle->sort;
+      if (sort.shape.counts.part_count < kMinPartsPerWindow * window_count) {
+        sort.shape.counts = shuffle->sizing->get_policy().divide_parts(sort.shape.counts, sort.shape.row_count,
+                                                                       kDividedPartsPerWindow * window_count);
+        sort.window = {0, sort.shape.counts.part_count};
+        if (sort.shape.counts.part_count < kMinPartsPerWindow * window_count) continue;
+      }
+      sorts.push_back(std::move(sort));
       if (plan_route_stage(sorts, true, dataset_, cluster_, sizing.describe_input({}, 1, 1))) {
         members.push_back(shuffle);
       } else {
@@ -157,6 +169,7 @@ class SortPlanRun {
       }
     }
     if (members.empty() || !are_ordered_windows_better(members, members.size() == shuffles.size())) return {};
+    for (const auto& [shuffle, sort] : std::views::zip(members, sorts)) shuffle->sort = std::move(sort);
     std::erase_if(shuffles, [&](const auto& shuffle) { return std::ranges::contains(members, shuffle); });
     return members;
   }
@@ -377,8 +390,12 @@ class SortPlanRun {
     wait_for_scratch_space(group.shuffle_bytes);
     for (StageSpec& scan : scans) inputs.push_back(group.scan = context_.define_scan(std::move(scan)));
     for (ShuffleWindow& window : group.windows) {
-      for (const KeyWindow parts : window.list_stage_parts())
-        window.stages.push_back(context_.start_round(plan_next_stage(*window.shuffle, parts, inputs)));
+      SampledShuffle& shuffle = *window.shuffle;
+      for (const KeyWindow parts : window.list_stage_parts()) {
+        RoundSpec round = plan_next_stage(shuffle, parts, inputs);
+        recovery_->add_stage(*shuffle.sizing, shuffle.sort, round, shuffle.reads_key_ranges, disk_.get_window_bytes());
+        window.stages.push_back(context_.start_round(std::move(round)));
+      }
     }
     for (const StageId scan : std::span(inputs).last(scans.size())) context_.release_stage(scan);
     open_groups_.push_back(std::move(group));
@@ -397,7 +414,8 @@ class SortPlanRun {
         .has_part_checksums = true,
         .window_index = shuffle.started_stage_count++,
         .window_count = shuffle.stage_count,
-        .first_partition = Partition{shuffle.sort.spec.get_first_job(), parts.first_part}};
+        .first_partition = Partition{shuffle.sort.spec.get_first_job(), parts.first_part},
+        .normalize_report = remove_input_totals};
     for (const auto& [job, row_count] : std::views::zip(shuffle.jobs, shuffle.row_counts)) {
       SortShape shape = stage_shape;
       // Memory for the output of a part that spills would leave none for the tasks of the other threads.
@@ -452,6 +470,7 @@ class SortPlanRun {
   const DatasetProfile& dataset_;
   const ClusterProfile& cluster_;
   DiskBudget disk_;
+  std::shared_ptr<PartRecovery> recovery_ = std::make_shared<PartRecovery>(dataset_, cluster_);
   std::deque<ScanGroup> open_groups_;
   std::deque<ScanGroup> finished_groups_;  // Their files remain until their parts are exported.
 };

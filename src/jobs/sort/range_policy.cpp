@@ -52,6 +52,18 @@ RangeCounts RangePolicy::choose_range_counts(uint64_t row_count) const {
           static_cast<uint32_t>(std::min(ranges_per_part, max_range_count / part_count))};
 }
 
+RangeCounts RangePolicy::divide_parts(RangeCounts counts, uint64_t row_count, uint64_t part_count) const {
+  const uint64_t min_row_count =
+      std::max(min_rows_per_request * worker_count, extends_export ? kMinAddedPartRowCount : kMinPartRowCount);
+  const uint64_t max_factor = std::min<uint64_t>(max_part_count, row_count / min_row_count) / counts.part_count;
+  RangeCounts divided = counts;
+  for (uint32_t factor = 2;
+       factor <= std::min<uint64_t>(max_factor, counts.ranges_per_part) && divided.part_count < part_count; ++factor) {
+    if (counts.ranges_per_part % factor == 0) divided = {counts.part_count * factor, counts.ranges_per_part / factor};
+  }
+  return divided;
+}
+
 uint64_t RangePolicy::count_required_samples(uint64_t row_count) const {
   const RangeCounts counts = choose_range_counts(row_count);
   return std::min(max_sample_count,

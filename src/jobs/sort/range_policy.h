@@ -31,6 +31,8 @@ struct RangePolicy {
   bool extends_export = false;  // See SortSpec.
 
   RangeCounts choose_range_counts(uint64_t row_count) const;
+  // Returns the same ranges in the fewest parts from `part_count` on, or in as many as the limits allow.
+  RangeCounts divide_parts(RangeCounts counts, uint64_t row_count, uint64_t part_count) const;
   uint64_t count_required_samples(uint64_t row_count) const;
   uint64_t choose_sample_count(uint64_t row_count) const;
 };

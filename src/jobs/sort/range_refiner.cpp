@@ -70,6 +70,9 @@ void RangeRefiner::add_slice(ByteSpan slice, uint32_t source) {
   if (next_sampled_row_ < row_count) decode_slice(slice, slice_);
   for (; next_sampled_row_ < row_count; next_sampled_row_ += sample_interval_, ++sample_count_) {
     const std::array<uint16_t, kArrayPaddingBytes / sizeof(uint16_t)> rows = {static_cast<uint16_t>(next_sampled_row_)};
+    // With equal signs in the sample, no splitter separates a retraction from its insertion.
+    if (parameters_.spec.is_net)
+      slice_.get_mutable_words(slice_.get_word_count() - 1)[next_sampled_row_] = parameters_.spec.bounds.back().minimum;
     sample_builder_.append_rows(slice_, std::span(rows).first(1));
   }
   next_sampled_row_ -= row_count;

@@ -21,7 +21,9 @@ struct RoutingTable {
       : sort(sort),
         terms(budget, schema, sort.spec.terms),
         layout(sort.spec.list_routing_bounds()),
-        tree(budget, sort.splitters, layout.get_stride(), sort.get_tree_range_count()) {}
+        tree(budget, sort.splitters, layout.get_stride(), sort.get_tree_range_count()) {
+    if (!sort.selected_parts.empty()) mark_dropped_ranges();
+  }
 
   // Such a range has no rows of its own. Under `net`, it outputs a share of the copies of its splitter.
   bool is_counted_range(size_t range) const {
@@ -38,13 +40,23 @@ struct RoutingTable {
     return {.row_capacity = sort.buffer_row_count,
             .max_sink_row_count = SliceWriter::get_max_row_count(sort.spec.get_word_count()),
             .first_range = first_range,
-            .end_range = end_range};
+            .end_range = end_range,
+            .dropped_ranges = sort.selected_parts.empty() ? nullptr : &dropped_ranges};
+  }
+
+  void mark_dropped_ranges() {
+    const PartitionBufferOptions options = get_buffer_options();
+    for (size_t range = options.first_range; range < options.end_range; ++range) {
+      const size_t part = (range + sort.leading_omitted_count) / sort.shape.counts.ranges_per_part;
+      dropped_ranges.push_back(!sort.routes_part(part) && !is_counted_range(range - 1));
+    }
   }
 
   const RoutedSort& sort;
   TermEvaluator terms;
   RowLayout layout;
   SplitterTree tree;
+  std::vector<bool> dropped_ranges;
   // A planted bug, for tests of the verification: every range ends one splitter late.
   bool has_wrong_splitters = evaluate_failpoint("bug.mix_splitters");
 };
@@ -82,7 +94,7 @@ class Router {
     if (table_.has_wrong_splitters && range > 0) --range;
     const uint32_t ranges_per_part = table_.sort.shape.counts.ranges_per_part;
     const auto part = static_cast<uint32_t>(range / ranges_per_part);
-    if (part < table_.sort.window.first_part || part >= table_.sort.window.end_part) return;
+    if (!table_.sort.routes_part(part)) return;
     writer_.write_slice({spec_.get_first_job(), part}, flags | range % ranges_per_part, block, word_count);
   }
 
@@ -185,7 +197,9 @@ class RouteThread final : public ScanThread {
     for (const RoutingTable& table : tables) {
       term_blocks_.emplace_back(context.get_memory(), table.terms);
       routers_.emplace_back(context.get_memory(), table, writer_);
-      totals_.emplace_back(reads_key_range_ || table.sort.window.first_part == 0 ? table.sort.spec.outputs.size() : 0);
+      const bool has_totals =
+          table.sort.selected_parts.empty() && (reads_key_range_ || table.sort.window.first_part == 0);
+      totals_.emplace_back(has_totals ? table.sort.spec.outputs.size() : 0);
     }
   }
 
@@ -201,7 +215,7 @@ class RouteThread final : public ScanThread {
       load_records(spec, block, rows);
       if (!spec.is_net) records_.set_words(spec.get_word_count(), compute_positions(scanned, rows));
       routers_[index].route_block(records_);
-      add_totals(index, scanned, filters, first_filter);
+      add_totals(index, scanned, filters, first_filter, rows);
     }
   }
 
@@ -243,13 +257,20 @@ class RouteThread final : public ScanThread {
   }
 
   // On entry, records_ has the rows that any output selects.
-  void add_totals(size_t sort_index, const ScannedBlock& scanned, ScanFilters& filters, size_t first_filter) {
+  void add_totals(size_t sort_index, const ScannedBlock& scanned, ScanFilters& filters, size_t first_filter,
+                  std::span<const uint16_t> routed_rows) {
     const RoutedSort& sort = sorts_[sort_index];
     const std::span<RecordTotals> totals = totals_[sort_index];
-    if (sort.spec.kept_rows && !totals.empty()) return totals.front().add_block(sort.spec, records_);
+    if (totals.empty()) return;
     const size_t begin_row = find_key_row(sort.spec, scanned, sort.first_counted_key);
     const size_t end_row =
         sort.end_counted_key.empty() ? scanned.end_row : find_key_row(sort.spec, scanned, sort.end_counted_key);
+    if (sort.spec.kept_rows) {
+      const std::span<const uint16_t> rows = trim_rows(routed_rows, begin_row, end_row);
+      if (rows.empty()) return;
+      if (rows.size() < routed_rows.size()) load_records(sort.spec, term_blocks_[sort_index], rows);
+      return totals.front().add_block(sort.spec, records_);
+    }
     const auto select_rows = [&](size_t index) {
       return trim_rows(filters.select_rows(first_filter + index), begin_row, end_row);
     };

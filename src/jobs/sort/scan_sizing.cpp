@@ -1,4 +1,4 @@
-// journal/shuffle-write-once.md has the measurements behind the constants.
+// journal/design/shuffle-write-once.md has the measurements behind the constants.
 #include "jobs/sort/scan_sizing.h"
 
 #include "base/message.h"
@@ -25,6 +25,8 @@ constexpr uint64_t kMinBufferRowCount = 128;  // Per sort and thread.
 constexpr double kOutputMargin = 1.5;
 constexpr double kMinOutputMargin = 1.1;
 constexpr uint32_t kMinWindowThreadCount = 4;
+// Of the task memory, for the threads of a window's scan. More threads would make the windows smaller.
+constexpr double kMaxWindowThreadShare = 0.11;
 
 size_t scale_bytes(double factor, size_t size) { return static_cast<size_t>(factor * static_cast<double>(size)); }
 
@@ -85,6 +87,13 @@ void limit_sample_size(SampleParameters& parameters, double max_bytes, const Dat
     if (static_cast<double>(sample_bytes) <= max_bytes) return;
     for (SampledSort& sort : parameters.sorts) sort.tier_rates.resize(std::min(sort.tier_rates.size(), tier_count));
   }
+}
+
+// A window's scan has a third of the work, and runs beside the parts of earlier windows.
+uint32_t choose_window_thread_count(const ClusterProfile& cluster) {
+  return std::min<uint64_t>(
+      {cluster.thread_count, std::max(cluster.thread_count / 2, kMinWindowThreadCount),
+       std::max<size_t>(scale_bytes(kMaxWindowThreadShare, cluster.task_memory_bytes) / kScanThreadBytes, 1)});
 }
 
 RouteBuffers choose_route_buffers(size_t fixed_bytes, const ClusterProfile& cluster) {
@@ -154,9 +163,8 @@ std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool ma
   stage.thread_count = choose_scan_thread_count(dataset.record_count, 2 * thread_bytes, available_bytes, cluster);
   if (stage.thread_count == 0 && (sorts.size() > 1 || thread_bytes > available_bytes)) return std::nullopt;
   stage.thread_count = std::max(stage.thread_count, 1U);
-  // A window's scan has a third of the work, and runs beside the parts of earlier windows.
   if (is_ordered && describe_output(sorts, cluster).expected_bytes < cluster.task_memory_bytes / 2)
-    stage.thread_count = std::min(stage.thread_count, std::max(cluster.thread_count / 2, kMinWindowThreadCount));
+    stage.thread_count = std::min(stage.thread_count, choose_window_thread_count(cluster));
   stage.memory_bytes = shared_bytes + stage.thread_count * thread_bytes;
 
   RouteBuffers buffers = choose_route_buffers(stage.memory_bytes, cluster);

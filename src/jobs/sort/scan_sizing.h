@@ -14,6 +14,12 @@ inline constexpr double kWindowBufferMargin = 1.35;
 // The partition buffers of such a window take at most this share of the task memory.
 inline constexpr double kWindowPartitionShare = 0.05;
 
+// What a thread of a routing scan needs besides its partition buffers.
+inline constexpr size_t kScanThreadBytes = 3 * kMiB;
+
+// Returns the most threads of a window's scan.
+uint32_t choose_window_thread_count(const ClusterProfile& cluster);
+
 // The buffers of one worker's routing scan, if its input is large.
 struct RouteBuffers {
   size_t partition_bytes = 0;  // Of all threads.
@@ -27,7 +33,7 @@ constexpr uint32_t get_records_per_source_row(BlockKind source) {
   return source == BlockKind::kSample ? kSampleInterval : 1;
 }
 
-// These two return nullopt if the sorts do not fit a worker together.
+// The plan_*_stage functions return nullopt if the sorts do not fit a worker together.
 std::optional<StageSpec> plan_sample_stage(SampleParameters parameters, const DatasetProfile& dataset,
                                            const ClusterProfile& cluster);
 // Chooses each sort's buffer_row_count.

@@ -1,4 +1,4 @@
-// journal/sort-ranges.md and journal/shuffle-write-once.md have the measurements behind the constants.
+// journal/design/sort-ranges.md and journal/design/shuffle-write-once.md have the measurements behind the constants.
 #include "jobs/sort/sizing.h"
 
 #include <cmath>
@@ -7,6 +7,7 @@
 #include "base/message.h"
 #include "base/units.h"
 #include "exchange/run_buffer.h"
+#include "jobs/sort/range_output.h"
 #include "planning/memory_cap.h"
 #include "planning/time_estimate.h"
 #include "sort/partition_buffer.h"
@@ -40,7 +41,8 @@ constexpr double kMaxSorterShare = 0.33;
 // A part's dictionaries take at most this fraction of a thread's task memory.
 constexpr size_t kDictionaryMemoryDivisor = 14;
 // Dictionaries save a fifth of the exported bytes for 7% of a batch's CPU time. They are off unless a sort's output per
-// machine exceeds this fraction of its memory, since the CPUs limit a smaller one. See journal/parquet-dictionaries.md.
+// machine exceeds this fraction of its memory, since the CPUs limit a smaller one. See
+// journal/design/parquet-dictionaries.md.
 constexpr size_t kDictionaryOutputDivisor = 16;
 // Without a position, a record with just under two ranges' worth of copies still goes to one range.
 constexpr uint32_t kMinNetRangesPerWorker = 8;
@@ -427,9 +429,14 @@ StageSpec SortSizing::plan_part_stage(PartParameters parameters, const SortShape
                                    cluster_.machine_count * cluster_.machine_memory_bytes / kDictionaryOutputDivisor ||
                                evaluate_failpoint("sort.force_threads");
   if (!is_output_large || parameters.dictionary_bytes < kMinDictionaryBytes) parameters.dictionary_bytes = 0;
+  const size_t claimed_bytes = std::min(spare_bytes, parameters.dictionary_bytes + static_cast<size_t>(output_bytes));
+  const size_t fragment_bytes =
+      cluster_.stores_output
+          ? 0
+          : get_fragment_memory_bytes(dataset_.schema, parameters, thread_count, spare_bytes - claimed_bytes);
   return {.function = "sort.part",
           .parameters = encode_message(parameters),
-          .memory_bytes = get_task_bytes() + parameters.dictionary_bytes,
+          .memory_bytes = get_task_bytes() + parameters.dictionary_bytes + fragment_bytes,
           .thread_count = thread_count};
 }
 

@@ -27,10 +27,11 @@ std::vector<size_t> divide_dictionary_bytes(const SortSpec& spec, size_t free_by
 
 }  // namespace
 
-OutputPartBuilder::OutputPartBuilder(TaskContext& context, const SortSpec& spec, size_t output_index)
+OutputPartBuilder::OutputPartBuilder(TaskContext& context, const SortSpec& spec, size_t output_index,
+                                     BlockWriter& writer)
     : spec_(spec),
       output_(spec.outputs[output_index]),
-      writer_(context.open_part(output_index)),
+      writer_(writer),
       ranks_(context.get_memory(), kMaxBlockRowCount),
       rows_(get_part_word_count(spec, output_)) {
   row_words_.append_range(spec.output_words);
@@ -102,7 +103,8 @@ void OutputPartBuilder::compute_ranks(BlockView& block) {
   report_.last_rank = rank;
 }
 
-SortedOutputs::SortedOutputs(TaskContext& context, const SortSpec& spec, size_t dictionary_bytes)
+SortedOutputs::SortedOutputs(TaskContext& context, const SortSpec& spec, size_t dictionary_bytes,
+                             const WriterFactory& open_writer)
     : spec_(spec), source_record_(std::ranges::max(spec.source_words) + 1) {
   const size_t block_bytes = get_block_bytes(spec.get_word_count());
   for (size_t size : divide_dictionary_bytes(spec, dictionary_bytes)) {
@@ -113,8 +115,7 @@ SortedOutputs::SortedOutputs(TaskContext& context, const SortSpec& spec, size_t 
       buffer.emplace(context.get_memory(), spec.get_word_count(), get_block_capacity(spec.get_word_count()),
                      [this, index](BlockView& block) { builders_[index].add_block(block); });
     }
-    context.set_part_dictionary_bytes(index, size);
-    builders_.emplace_back(context, spec, index);
+    builders_.emplace_back(context, spec, index, open_writer(index, size));
   }
   if (!spec.has_different_filters()) return;
   filters_.emplace(context.get_memory(), context.get_schema(), spec.list_filters());

@@ -10,7 +10,7 @@ namespace tercet {
 // Turns one part's ascending sort records into one output's rows: it cancels retractions, and adds ranks.
 class OutputPartBuilder {
  public:
-  OutputPartBuilder(TaskContext& context, const SortSpec& spec, size_t output_index);
+  OutputPartBuilder(TaskContext& context, const SortSpec& spec, size_t output_index, BlockWriter& writer);
   static size_t get_memory_bytes(const SortSpec& spec, const SortOutput& output);
 
   void add_block(BlockView& block) { canceller_ ? canceller_->add_block(block) : write_block(block); }
@@ -38,7 +38,9 @@ class OutputPartBuilder {
 // Passes one part's ascending sort records to each output whose filter selects them. Threads may call it in turn.
 class SortedOutputs {
  public:
-  SortedOutputs(TaskContext& context, const SortSpec& spec, size_t dictionary_bytes);
+  using WriterFactory = std::function<BlockWriter&(size_t output_index, size_t dictionary_bytes)>;
+
+  SortedOutputs(TaskContext& context, const SortSpec& spec, size_t dictionary_bytes, const WriterFactory& open_writer);
   // Excludes `dictionary_bytes`.
   static size_t get_memory_bytes(const Schema& schema, const SortSpec& spec);
 

@@ -105,13 +105,20 @@ struct RoutedSort {
   // second, since the scans of adjacent windows overlap. An empty prefix is no bound.
   std::vector<Word> first_counted_key;
   std::vector<Word> end_counted_key;
+  // If not empty, the scan routes only these ascending parts of the window, and counts no totals.
+  std::vector<uint32_t> selected_parts;
 
   size_t get_tree_range_count() const {
     return shape.counts.get_range_count() - leading_omitted_count - trailing_omitted_count;
   }
   size_t get_window_range_count() const { return size_t{window.get_part_count()} * shape.counts.ranges_per_part; }
   double estimate_window_row_count() const {
-    return static_cast<double>(shape.row_count) * window.get_part_count() / shape.counts.part_count;
+    const size_t part_count = selected_parts.empty() ? window.get_part_count() : selected_parts.size();
+    return static_cast<double>(shape.row_count) * static_cast<double>(part_count) / shape.counts.part_count;
+  }
+  bool routes_part(uint32_t part) const {
+    return part >= window.first_part && part < window.end_part &&
+           (selected_parts.empty() || std::ranges::binary_search(selected_parts, part));
   }
 };
 
@@ -123,7 +130,7 @@ struct RouteInput {
   uint64_t boundary_cache_bytes = 0;
   // The planner's estimates.
   double row_share = 1;   // Of the rows of the sorts' windows.
-  double read_bytes = 0;  // These three only with SegmentSelection::kOrdered.
+  double read_bytes = 0;  // Like `read_count` and `run_count`, only with SegmentSelection::kOrdered.
   double read_count = 0;
   double run_count = 0;
 };
@@ -163,7 +170,7 @@ size_t get_route_thread_bytes(const Schema& schema, std::span<const SortSpec> sp
 // Returns the memory of one thread's router for one sort, apart from its buffer_row_count rows.
 size_t get_router_bytes(const SortSpec& spec, size_t range_count);
 
-// A stage's parameters.
+// A stage's parameters. A task has none, or in a recovery the KeyWindow of its one part.
 struct PartParameters {
   std::vector<StageId> route_stages;  // Each has some of the rows.
   SortSpec spec;

@@ -1,4 +1,4 @@
-// A sort with `limit` or `preview`: its first rows, without sorting the dataset. docs/sort.md describes the rounds.
+// A sort with `limit` or `preview`: its first rows, without sorting the dataset. See docs/internals/job-plans.md.
 #pragma once
 
 #include "planning/job_kind.h"

@@ -27,7 +27,7 @@ class MemberDirectory {
   bool is_compared() const;
   // Frees the empty log file of 64 MB that etcd allocates in advance. etcd must be stopped.
   void remove_preallocated_logs() const;
-  // These two leave no etcd/. etcd must be stopped.
+  // prepare_bootstrap and prepare_join leave no etcd/. etcd must be stopped.
   void prepare_bootstrap(uint64_t generation) const;
   void prepare_join(uint64_t generation) const;
   void mark_serving() const;

@@ -25,7 +25,7 @@ class GroupStore {
   // Also covers a single segment, whose `group` is its own ID.
   Path get_member_path(GroupId group, SegmentId member) const;
   Path get_member_list_path(GroupId id) const;
-  // These two throw kNotFound or kCorrupt.
+  // read_members and read_verified_members throw kNotFound or kCorrupt.
   std::vector<GroupMember> read_members(GroupId id) const;
   std::vector<GroupMember> read_verified_members(const GroupInfo& expected) const;
 
@@ -40,9 +40,9 @@ class GroupStore {
   bool inspect_group(GroupId id);
   // Reads a member in full. Quarantines a damaged one, and records the group's state if that may have changed.
   void verify_member(GroupId id, SegmentId member);
-  // The same for the stored file at `path`, which may be a single segment.
+  // Like verify_member, for the stored file at `path`, which may be a single segment.
   void verify_file(const Path& path);
-  // The same for every member; the outcome is recorded as a change.
+  // Like verify_member, for every member; the outcome is recorded as a change.
   void verify_group(GroupId id, const std::function<void()>& report_progress);
   // Records the partial groups that are complete again, as after a transient failure.
   void inspect_partial_groups();

@@ -3,6 +3,7 @@
 
 #include "jobs/planner.h"
 #include "jobs/sort/sizing.h"
+#include "planning/hardware_cost.h"
 
 namespace tercet {
 namespace {
@@ -66,6 +67,19 @@ TEST(SortPlannerTest, UsesFewReducersWithinTheLoadBoundWhenFetchesWouldBeTiny) {
   const uint32_t part_count = sizing.get_policy().choose_range_counts(dataset.record_count).part_count;
   EXPECT_LT(part_count, 200U);
   EXPECT_LT(dataset.stored_bytes / part_count, cluster.memory_cap_bytes);
+}
+
+TEST(SortPlannerTest, DividedPartsKeepTheRangesAndThePolicysLimits) {
+  const RangePolicy policy{.worker_count = 4, .max_part_count = 60};
+  const auto divide_parts = [&](uint64_t row_count, uint64_t part_count) {
+    const RangeCounts counts = policy.divide_parts({.part_count = 10, .ranges_per_part = 12}, row_count, part_count);
+    EXPECT_EQ(counts.get_range_count(), 120U);
+    return counts.part_count;
+  };
+  EXPECT_EQ(divide_parts(1'000'000, 10), 10U);
+  EXPECT_EQ(divide_parts(1'000'000, 25), 30U);
+  EXPECT_EQ(divide_parts(1'000'000, 100), 60U);
+  EXPECT_EQ(divide_parts(100'000, 100), 20U);
 }
 
 TEST(SortPlannerTest, UsesFewerPartsWhenEachFetchNeedsAHandshake) {
@@ -132,6 +146,23 @@ TEST(SortPlannerTest, UsesOrderedWindowsOnlyWhereTheyGain) {
   EXPECT_DOUBLE_EQ(estimate_sort("src_addr").temporary_bytes, estimate_sort("src_addr").output_bytes / 2);
   dataset.sorted_run_count = 100'000;
   EXPECT_EQ(estimate_sort("src_addr").window_count, 1U) << "short runs would be read whole by every window";
+}
+
+TEST(SortPlannerTest, MoreThreadsOnASmallWorkerKeepTheOrderedWindows) {
+  DatasetProfile dataset = build_flows(100'000'000, 18);
+  dataset.sort_key_words = list_sort_key_words(dataset.schema, get_default_sort_key(dataset.schema));
+  dataset.ordered_record_count = dataset.record_count;
+  dataset.sorted_run_count = 280;
+  for (const uint64_t cap_mib : {96, 110, 128, 192}) {
+    for (const uint32_t thread_count : {1, 2, 4, 8, 16}) {
+      ClusterProfile cluster = build_cluster_profile(16, thread_count, cap_mib * kMiB);
+      cluster.machine_count = 1;
+      set_machine_rates(cluster, {});
+      const JobEstimate estimate =
+          estimate_job({.kind = "sort", .round_budget = 3, .fields = {{"key", {"src_addr"}}}}, dataset, cluster);
+      EXPECT_EQ(estimate.temporary_bytes, 0) << "cap_mib=" << cap_mib << " thread_count=" << thread_count;
+    }
+  }
 }
 
 TEST(SortPlannerTest, SortInStorageOrderWritesNoScratchOnFullMachines) {

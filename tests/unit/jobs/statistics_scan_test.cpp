@@ -33,7 +33,13 @@ TEST(StatisticsScanTest, EachRoundTakesOneScanOfDataThatExceedsMemory) {
 }
 
 TEST(StatisticsScanTest, ScansAreNotMinimizedForDataThatFitsMemory) {
-  EXPECT_GT(estimate_scan_count(build_cluster_profile(16, 16, 512 * kMiB), kGiB), 2);
+  const ClusterProfile cluster = build_cluster_profile(16, 1, 64 * kMiB);
+  EXPECT_GT(estimate_scan_count(cluster, 64 * kMiB), estimate_scan_count(cluster, 100 * kGiB));
+}
+
+TEST(StatisticsScanTest, MoreThreadsAddNoScan) {
+  for (const uint32_t thread_count : {1, 2, 4, 16})
+    EXPECT_EQ(estimate_scan_count(build_cluster_profile(16, thread_count, 512 * kMiB), kGiB), 2) << thread_count;
 }
 
 TEST(StatisticsScanTest, MinimizingScansChangesNoResult) {

@@ -34,6 +34,20 @@ std::optional<Estimate> certify_keys(const BucketSummary& summary, const BucketS
   return certify_row_estimate(split, convert_square_sum(heavy_sum), error, kEpsilon);
 }
 
+TEST(PartialNettingTest, BoundsTheMissingWeightClosely) {
+  std::mt19937_64 generator(1);
+  for (int iteration = 0; iteration < 5000; ++iteration) {
+    const Uint128 weight = 1 + ((Uint128{generator()} << 64 | generator()) >> (20 + iteration % 108));
+    // The complete bucket 1 is often in the class of bucket 0.
+    const std::vector<Uint128> counters = {weight, 0, weight + weight / 16, 0};
+    const uint32_t first_bucket = kMaxSummaryBucketCount - 2;
+    const Uint256 error = bound_missing_error(summarize_buckets(counters, first_bucket, 2), {{first_bucket, 0}});
+    const Uint256 square = Uint256(weight) * Uint256(weight);
+    EXPECT_GE(error, square);
+    EXPECT_LE(error, square + square / 60);
+  }
+}
+
 TEST(PartialNettingTest, CertifiesOnlyWhatCompleteNettingDoes) {
   std::mt19937_64 generator(1);
   std::map<std::pair<bool, bool>, int> outcome_counts;

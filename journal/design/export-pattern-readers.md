@@ -1,0 +1,88 @@
+# Readers of a pattern during a replacement
+
+## Problem
+
+A reader of `DIR/*/part-*.parquet` could [miss a partition](../bugs/slow-listing-misses-partition.md) during an exchange, and a reader of
+`*.csv` got [partial data](../bugs/partitions-lack-incomplete-marker.md) during a replacement in place or after a kill in one. Both list and
+check the files in many system calls, and skip what is missing.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| `DIR` as a link to a versioned directory | Helps only a reader that resolves the link once. One that passes the whole path in each call sees an exchange. Not built. |
+| The export's key in each partition's name | Safe for any pause, but breaks `DIR/NAME=VALUE/` and Hive's values. Not built again. |
+| Refuse to replace a partitioned export without a flag | Safe for any pause, but the documented nightly command would fail on its second night, and with the flag nothing would be gained. Not built. |
+| Markers after the exchange | Fails the reader that the new manifest triggers. Not built again. |
+| Markers and all new names, 1 s before the markers disappear | **Chosen**, for both kinds of replacement. |
+
+A reader whose listing starts before the markers are complete, and ends within 1 s, sees a marker or only the old export. One that
+starts later finds every new partition and name. It then fails on a marker or an old name, or skips those and has the whole new export.
+
+## No layout protects every reader
+
+Assume that a path resolves exactly if its directory lists it, and that a reader passes whole paths and skips a missing directory,
+as `glob`, a shell and DuckDB do. After a replacement, a new reader must get the new export without an error. So **every path that
+then matches the pattern is a valid file of the new export**, whatever links or tombstones exist. Let a reader list `DIR` and
+pause throughout the replacement. It holds no descriptor, so no protocol can tell it from an `ls` that has ended, or wait for it.
+
+1. If it has already read one of two directories, it finds the other one missing or with new files. It gets a part of the old
+   export or a mix, and no error. That holds for every layout in which the pattern spans two directories.
+2. If it has found no file yet, it gets the new files of those directories that both exports have. That is all or nothing only if the
+   new export has no new directory, or no old one. A moving window adds a directory, so every partition would need a new name
+   each night. That breaks the documented `DIR/NAME=VALUE/`, and each partition location in a Hive metastore.
+3. If it has found a file and not yet opened it, the open fails, because the names of two exports differ. This reader is safe at any speed.
+
+So the exception is cases 1 and 2, each with a pause of over 1 s. Two expected failures remain for it. Without markers, case 2 needs
+no pause at all, which is the column 0.3.1 below.
+
+| Further option | Assessment |
+| --- | --- |
+| A tombstone in the vanished partition | A new reader lists it too, and fails. |
+| Empty directories for the next days | Avoids case 2 only for time bins. DuckDB still skips a partition whose names vanish between its listing and `stat`. |
+| Another escaping of the same value each night, such as `%3A` and `%3a` | Keeps Hive's values, but not the paths, and leaves case 1. |
+| Keep the replaced directories, with invalid files | Helps only a reader that holds a descriptor, and fails `**/*.parquet` in the parent directory. |
+
+None of them was built.
+
+## Waiting only for a reader
+
+A fixed wait cost every replacement 2 s. A reader in cases 1 and 2 has listed a directory that contains partitions, which sets that
+directory's access time. The export backdates those times by 48 hours when it starts, so that `relatime` records the next listing,
+and lists with `O_NOATIME` itself. If they are unchanged once the markers exist, the job's own duration was the grace period, and
+the exchange follows at once. A probe detects `noatime`, where the wait stays. It also stays in place, since NFS clients cache listings.
+
+inotify cannot tell the export's listings from a reader's, and fanotify is unavailable in most containers. Both would lose their
+state when the client is killed.
+
+## Markers
+
+No content fails every CSV reader, and a dangling link fails only those that do not check names. So CSV and raw get both: invalid
+content for DuckDB, pyarrow and pandas, and a link for `cat`. All invalid files are hard links to one, so they need no free block.
+If marking fails, as on a full disk, the replacement happens in place, which frees the old parts before it creates partitions.
+
+## Measurements
+
+Real exports replaced each other without a pause, with partitions {0, 1} and {1, 2, 3}. DuckDB, `pyarrow.dataset` and a lazy `glob`
+took turns reading in a loop. The table has the partial or mixed counts without an error, per number of replacements.
+
+| Replacement | 0.3.1 | First version | Final |
+| --- | --- | --- | --- |
+| Exchange, Parquet | 17 in 181 | 0 in 74 | 0 in 147 |
+| Exchange, CSV | not run | not run | 0 in 73 |
+| In place, Parquet | 8 in 323 | 0 in 142 | not run |
+| In place, CSV | 1,014 in 325 | 3 in 142 | 0 in 411 |
+
+## Wrong guesses
+
+- The Parquet markers of 0.3.1 would suffice in place. They existed for milliseconds, which a reader can pass between two calls.
+- The order of the two markers would not matter. The first version created the file first and removed the two in any order, so a
+  reader that does not parse counted the file's lines. The link now comes first and goes last.
+
+## Cost
+
+If a reader was detected, an exchange of exports with a common partition takes 2 s longer: 1 s of markers, and 1 s before it empties the directories that a
+reader may have open. A replacement in place of several files takes 1 s longer. Jobs wait concurrently. Pattern readers fail for
+1 s, and after a kill in that second until the repeat, although the old manifest is still true.
+
+**Test.** `tests/test_export_readers.py`.
