@@ -11,7 +11,7 @@ using FeatureVersion = uint32_t;
 
 // This program reads the versions from the oldest to the newest.
 inline constexpr FeatureVersion kOldestFeatureVersion = 2;
-inline constexpr FeatureVersion kNewestFeatureVersion = 6;
+inline constexpr FeatureVersion kNewestFeatureVersion = 7;
 // It cannot run beside a program that does not read this version, so its first leader raises a cluster to it.
 inline constexpr FeatureVersion kMinRunningFeatureVersion = 6;
 

@@ -56,8 +56,7 @@ void run_recover(CommandContext& context, bool is_forced) {
 }
 
 void run_finalize(CommandContext& context) {
-  constexpr Duration kResponseTimeout = 60s;  // The leader first probes the other processes.
-  const Json report = context.get_cluster().call_api("POST", "/v1/finalize", Json::object(), kResponseTimeout);
+  const Json report = request_finalization(context.get_cluster());
   context.print_result(report, format_text("The cluster is finalized: version={} feature_version={}\n",
                                            escape_control_characters(report.at("version").get<std::string>()),
                                            format_json(report.at("feature_version"))));

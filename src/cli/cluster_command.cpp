@@ -50,7 +50,12 @@ void run_up(CommandContext& context, const ProvisioningOptions& options) {
   const ClusterLayout layout =
       is_local ? provision_local_cluster(directory, options) : ClusterLayout::read_layout(directory);
   WaitReporter progress;
-  const ClusterStatus status = start_cluster(layout, progress.get_callback());
+  ClusterStatus status = start_cluster(layout, progress.get_callback());
+  if (is_new && !status.leader_view.value("is_finalized", true)) {
+    // The leader does this too, but possibly after the first ingest.
+    request_finalization(context.get_cluster());
+    status = read_cluster_status(layout, context.get_cluster().get_credentials());
+  }
   progress.erase_line();
   const std::string name = escape_control_characters(layout.directory.string());
   const std::string url = format_url(layout);

@@ -173,6 +173,11 @@ bool is_exporter_unavailable(const Error& error) {
   return error.get_code() == ErrorCode::kUnavailable || error.get_code() == ErrorCode::kUnauthenticated;
 }
 
+Json request_finalization(ClusterClient& cluster) {
+  constexpr Duration kResponseTimeout = 60s;  // The leader first probes the other processes.
+  return cluster.call_api("POST", "/v1/finalize", Json::object(), kResponseTimeout);
+}
+
 Json list_exporters(ClusterClient& cluster) {
   Json status = cluster.call_api("GET", "/v1/cluster");
   check_input(!status["exporters"].empty(),

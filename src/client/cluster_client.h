@@ -33,6 +33,8 @@ class ClusterClient {
   std::unique_ptr<State> state_;
 };
 
+// Raises the cluster's feature version to its programs', and returns the leader's report.
+Json request_finalization(ClusterClient& cluster);
 // Returns the `machine` and `address` of each exporter process. Throws kInvalidInput if the cluster has none.
 Json list_exporters(ClusterClient& cluster);
 // The leader has accepted the client's credentials, so an exporter with other credentials counts as down.

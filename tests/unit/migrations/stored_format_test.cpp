@@ -4,21 +4,30 @@
 #include <boost/pfr/core_name.hpp>
 
 #include "catalog/dataset_catalog.h"
+#include "catalog/dataset_replication.h"
+#include "catalog/dataset_upload.h"
+#include "catalog/device_listing.h"
 #include "catalog/stored_batch.h"
 #include "catalog/stored_worker.h"
+#include "catalog/table_file.h"
 #include "client/export/bucket_staging.h"
 #include "client/export/directory.h"
+#include "client/export/service.h"
+#include "coordinator/jobs/batch_records.h"
 #include "metadata/log_position.h"
 #include "metadata/value_reader.h"
 #include "protocol/export_protocol.h"
+#include "protocol/part.h"
+#include "protocol/summary_protocol.h"
+#include "protocol/worker_protocol.h"
+#include "storage/stored_segment.h"
 #include "task/summary_set.h"
 
 namespace tercet {
 namespace {
 
-// Raise it with each release that raises kNewestFeatureVersion, and add the lines that the test then prints. From
-// version 6 on, also add PlanningInputs and the RPC requests and responses, which then pass between two releases.
-constexpr FeatureVersion kLastReleasedVersion = 5;
+// Raise it with each release that raises kNewestFeatureVersion, and add the lines that the test then prints.
+constexpr FeatureVersion kLastReleasedVersion = 6;
 
 constexpr std::string_view kReleasedLayouts =
 #include "migrations/released_layouts.txt"
@@ -27,7 +36,8 @@ constexpr std::string_view kReleasedLayouts =
 template <class T>
 std::string get_type_name() {
   const std::string name = cereal::util::demangledName<T>();
-  const std::string base_name = name.substr(0, name.find('<'));
+  std::string base_name = name.substr(0, name.find('<'));
+  if (base_name.ends_with("::Response")) base_name.replace(base_name.rfind("::"), 2, ".");
   return base_name.substr(base_name.rfind(':') + 1);
 }
 
@@ -49,6 +59,11 @@ struct LayoutPrinter {
     ((text += (get_since_version<Types>() <= max_version ? describe_type<std::remove_const_t<Types>>() : "") + ","),
      ...);
     return text.substr(0, text.find_last_not_of(',') + 1);
+  }
+
+  template <class... Requests>
+  void add_requests() {
+    (describe_types<Requests, typename Requests::Response>(), ...);
   }
 
   template <template <class...> class List, class... Types>
@@ -100,6 +115,15 @@ TEST(StoredFormatTest, ReleasedLayoutsAreUnchanged) {
                       LedgerEntry, LedgerCheckpoint, SummarySet, PartFile, StagedUploads, BucketAssembly>();
   printer.lines.insert("CatalogChange " + printer.describe_type<CatalogChange>());
   printer.lines.insert("PartPlacement " + printer.describe_type<PartPlacement>());
+  // These pass between two releases during a rolling upgrade.
+  printer.describe_types<PlanningInputs>();
+  printer.add_requests<SyncStorageRequest, ReportDiskFailureRequest, NextStorageTaskRequest, ReadGroupFileRequest,
+                       ReadCommitLogRequest, WriteSegmentRequest, LocateTableRequest, ExportPartsRequest,
+                       RenewExportLeasesRequest, ExportDirectoryRequest, ReadPartRequest, WriteSummariesRequest,
+                       ReadSummariesRequest, SyncSummariesRequest, PollRequest, ReportAttemptsRequest,
+                       ReadSegmentRequest, DescribeDatasetRequest, OpenUploadRequest, ExtendUploadRequest,
+                       CommitUploadRequest, AdmitCommitRequest, AbortUploadRequest, ReportFollowerRequest,
+                       ReadRegistryRequest, ListUntrackedIngestsRequest, WriteRegistryRequest, ListDevicesRequest>();
   // These are read without a version, so they cannot gain a field.
   printer.max_version = kNewestFeatureVersion;
   printer.describe_types<ChunkedValue, HistoryPosition, LogPosition>();
