@@ -7,7 +7,7 @@ import pytest
 from support.cluster import Cluster
 from support.deployment import Deployment
 
-pytest_plugins = ["support.scheduling"]
+pytest_plugins = ["support.open_bugs", "support.scheduling"]
 module_clusters = []  # Those that the current module's tests share.
 
 
