@@ -1,0 +1,228 @@
+"""Open bugs of the Python package, and of what commands, reports and metrics say."""
+
+import concurrent.futures
+import contextlib
+import http.client
+import re
+import shlex
+import signal
+import time
+import types
+
+import pytest
+import tercet
+from support.cluster import TERCET_PROGRAM
+from support.commands import ingest_values, read_csv_rows, try_command, write_text
+from support.data import generate_flows
+from support.failpoint_gate import FailpointGate
+from support.http_api import get_http_address, get_token, read_metrics
+from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
+from support.roles import call_http, create_role_client
+from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
+
+from bench.oracle import FLOW_SCHEMA
+
+COUNT_JOB = {"name": "count", "kind": "totals", "dataset": "t"}
+SUM_JOB = COUNT_JOB | {"sum": ["value"]}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster(2)
+    ingest_values(cluster, "t", range(10))
+    return cluster
+
+
+@mark_open_bug("the time at a serving leader counts against the timeout that a redirect has started")
+def test_a_long_query_follows_a_failover(start_cluster, monkeypatch):
+    cluster = start_cluster(2, coordinator_count=3)
+    ingest_values(cluster, "t", range(10))
+    leader_id = cluster.wait_for_leader()
+    process_ids = sorted(cluster.list_process_ids("coordinator"), key=lambda name: name == leader_id)
+    monkeypatch.setenv("TERCET_CREDENTIALS", str(cluster.cluster_directory / "credentials"))
+    client = tercet.Client(
+        ",".join(f"http://{get_http_address(cluster, name)}" for name in process_ids), TERCET_PROGRAM
+    )
+    gate = FailpointGate(cluster, f"round.before_open@{cluster.get_pid(leader_id)}")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        future = executor.submit(client.run_query, SUM_JOB)
+        gate.wait_for_thread()
+        # For the client, the query has now run for 100 s.
+        monkeypatch.setattr(
+            "tercet._connection.time", types.SimpleNamespace(monotonic=lambda: time.monotonic() + 100, sleep=time.sleep)
+        )
+        cluster.kill_process(leader_id)
+        gate.release_thread()
+    with raise_as_bug():
+        assert future.exception() is None
+    assert future.result()["state"] == "succeeded"
+
+
+@mark_open_bug("`run_query` reads the token without checking its file's mode")
+def test_a_query_refuses_a_token_that_other_users_can_read(cluster):
+    analyst = create_role_client(cluster, "read")
+    (analyst.cluster_directory / "credentials/token").chmod(0o644)
+    assert try_command(analyst, "dataset", "list").returncode != 0
+    report = None
+    with contextlib.suppress(tercet.TercetError):
+        report = tercet.Client(analyst.cluster_directory, TERCET_PROGRAM).run_query(COUNT_JOB)
+    with raise_as_bug():
+        assert report is None
+
+
+@mark_open_bug("`add_column` passes `str(default)`")
+def test_a_default_of_none_is_not_stored_as_text(cluster):
+    ingest_values(cluster, "events", range(10))
+    try:
+        tercet.Client(cluster.cluster_directory, TERCET_PROGRAM).add_column(
+            "events", "site", type="string(16)", default=None
+        )
+    except (tercet.TercetError, TypeError, ValueError):
+        return
+    (row,) = read_csv_rows(cluster, "totals", "events", "--group-by", "site")
+    with raise_as_bug():
+        assert row["site"] == ""
+
+
+@mark_open_bug("the report has the filter after the expansion of its lookups")
+def test_the_report_has_the_filter_as_it_was_written(cluster):
+    cluster.run_command("table", "put", "customer", write_text(cluster, "key,label\n1,Acme\n"))
+    where = "customer(value) = 'Acme'"
+    (report,) = cluster.run_json("totals", "t", "--where", where)["jobs"]
+    with raise_as_bug():
+        assert report["filter"] == where
+
+
+@mark_open_bug("only the 100 newest series are kept")
+def test_newer_batches_remove_no_metrics_of_a_retained_batch(cluster):
+    series = 'tercet_batch_last_success_timestamp_seconds{batch="nightly"}'
+    manifest_path = cluster.write_json({"jobs": [COUNT_JOB]})
+    cluster.run_command("run", manifest_path, "--run-id", "nightly-2026-01-05")
+    assert series in read_metrics(cluster, "coordinator-0")
+    for index in range(100):
+        cluster.run_command("run", manifest_path, "--run-id", f"invoice-customer{index}-2026-01-05")
+    cluster.run_command("batch", "show", "nightly-2026-01-05")
+    names = list(read_metrics(cluster, "coordinator-0"))
+    with raise_as_bug():
+        assert series in names
+
+
+@mark_open_bug("the example's addresses lack quotes")
+def test_the_example_of_dataset_delete_runs(cluster):
+    cluster.ingest_table("flows", generate_flows(1000), FLOW_SCHEMA)
+    example = re.search(r"tercet (dataset delete flows .*)", cluster.run_command("dataset", "delete", "--help").stdout)[
+        1
+    ]
+    result = try_command(cluster, *shlex.split(example, comments=True))
+    with raise_as_bug():
+        assert result.returncode == 0, result.stderr
+
+
+@mark_open_bug("the command has no flag for this field")
+def test_the_percentiles_command_has_a_flag_for_sum_per(cluster):
+    text = cluster.run_command("percentiles", "--help").stdout
+    assert "--group-by" in text
+    with raise_as_bug():
+        assert "--sum-per" in text
+
+
+@mark_open_bug("the help of `--sum` predates signed sums")
+def test_the_help_of_totals_allows_signed_columns(cluster):
+    text = cluster.run_command("totals", "--help").stdout
+    assert "--sum" in text
+    with raise_as_bug():
+        assert "Unsigned columns to add up" not in text
+
+
+@mark_open_bug("the refusal of a used batch ID has no advice")
+def test_a_retried_ingest_with_a_late_file_stores_it_or_says_how(cluster, tmp_path):
+    (tmp_path / "a.csv").write_text("n\n1\n")
+    arguments = ["ingest", "spool", tmp_path, "--batch-id", "2026-01-05"]
+    cluster.run_command(*arguments)
+    (tmp_path / "late.csv").write_text("n\n2\n")
+    result = try_command(cluster, *arguments)
+    with raise_as_bug():
+        assert result.returncode == 0 or re.search("--skip-stored|--replace|--batch-id", result.stderr), result.stderr
+
+
+@mark_open_bug("every batch that holds a snapshot is called running or unsuccessful")
+def test_a_deletion_calls_no_successful_batch_unsuccessful(start_cluster, tmp_path, monkeypatch):
+    (tmp_path / "machines").mkdir()
+    cluster = start_cluster(2, options=["--export-root", tmp_path / "machines"])
+    ingest_values(cluster, "t", range(10))
+    monkeypatch.chdir(tmp_path)
+    with run_exporters_in(cluster, tmp_path / "machines"):
+        cluster.run_command(
+            "sort", "t", "--key", "value", "--run-id", "night", "--output", MACHINE_LOCAL_PATH, "--distributed"
+        )
+        result = cluster.run_command("dataset", "delete", "t", "--where", "value = 1")
+    with raise_as_bug():
+        assert "running or unsuccessful batches" not in result.stdout + result.stderr
+
+
+@mark_open_bug("the export in a failed job's directory is always called earlier")
+def test_a_replayed_failure_calls_no_later_export_earlier(cluster, tmp_path):
+    ingest_values(cluster, "late", range(10))
+    job = {"name": "sorted", "kind": "sort", "dataset": "late", "key": ["value"]}
+    arguments = [
+        "run",
+        cluster.write_json({"jobs": [job | {"min_record_count": 20}]}),
+        "--run-id",
+        "failed",
+        "--output",
+        tmp_path,
+    ]
+    assert cluster.run_json(*arguments, expected_status=None)["jobs"][0]["state"] == "failed"
+    ingest_values(cluster, "late", range(10, 20))
+    cluster.run_command("batch", "rerun", "failed", "--current-data", "--output", tmp_path)
+    result = try_command(cluster, *arguments)
+    with raise_as_bug():
+        assert "earlier export" not in result.stdout + result.stderr
+
+
+@mark_open_bug("SIGINT ends the command without a cancellation")
+def test_an_interrupted_single_job_command_cancels_its_job(start_cluster):
+    cluster = start_cluster(2)
+    ingest_values(cluster, "t", range(10))
+    gate = FailpointGate(cluster, "round.before_open")
+    process = cluster.start_command("totals", "t", "--sum", "value")
+    gate.wait_for_thread()
+    process.send_signal(signal.SIGINT)
+    cluster.finish_command(process, expected_status=None)
+    (batch,) = cluster.run_json("batch", "list")["batches"]
+    gate.release_thread()
+    (report,) = cluster.run_json("batch", "wait", batch["batch_id"], expected_status=None)["jobs"]
+    with raise_as_bug():
+        assert report["state"] == "aborted"
+
+
+@mark_open_bug("only a leader verifies role tokens")
+def test_a_role_token_reads_the_metrics_while_no_leader_serves(start_cluster):
+    cluster = start_cluster(2, coordinator_count=3)
+    monitor = create_role_client(cluster, "read")
+    leader_id = cluster.wait_for_leader()
+    assert call_http(monitor, "GET", "/metrics", process_id=leader_id)[0] == 200
+    for process_id in ("metadata-0", "metadata-1", leader_id):
+        cluster.kill_process(process_id)
+    address = get_http_address(
+        cluster, min(set(cluster.known_processes) & {f"coordinator-{index}" for index in range(3)} - {leader_id})
+    )
+
+    def read_status():
+        with contextlib.closing(http.client.HTTPConnection(address, timeout=cluster.timeout_seconds)) as connection:
+            connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {get_token(monitor)}"})
+            return connection.getresponse().status
+
+    poll_until(lambda: read_status() == 200, 5)
+    with raise_as_bug():
+        assert read_status() == 200
+
+
+@mark_open_bug("the first `timestamp` column is the time column, which cannot be added")
+def test_a_first_timestamp_column_can_be_added(cluster):
+    cluster.run_command("ingest", "untimed", write_text(cluster, "n\n1\n"))
+    result = try_command(
+        cluster, "dataset", "add-column", "untimed", "seen", "--type", "timestamp", "--default", "2026-01-05T00:00:00Z"
+    )
+    with raise_as_bug():
+        assert result.returncode == 0, result.stderr
