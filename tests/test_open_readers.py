@@ -1,0 +1,258 @@
+"""Open bugs of the readers of table formats, collectors' output and text files."""
+
+import json
+import uuid
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from support.commands import count_records, sum_column, try_command, write_text
+from support.dry_run import preview_input
+from support.open_bugs import mark_open_bug, raise_as_bug
+from test_ingest_lldp import format_table
+from test_ingest_misreads import format_lines
+from test_ingest_table_formats import write_log_file, write_values
+
+ZEEK_ROW = {"ts": 1767571200.0, "uid": "CHhAvVGS1DHFjwGM9", "id.orig_h": "10.0.0.1", "id.orig_p": 40000}
+ZEEK_ROW |= {"id.resp_h": "10.0.0.2", "id.resp_p": 443, "proto": "tcp", "duration": 900.0, "conn_state": "SF"}
+ZEEK_ROW |= {"orig_pkts": 2, "orig_ip_bytes": 1000, "resp_pkts": 0, "resp_ip_bytes": 0}
+GOFLOW_ROW = {"time_received_ns": 1767571200 * 10**9, "src_addr": "10.0.0.1", "dst_addr": "10.0.0.2", "bytes": 15}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(2)
+
+
+@pytest.fixture
+def dataset():
+    return f"events_{uuid.uuid4().hex[:8]}"
+
+
+def write_commit(directory, version, added=None, removed=(), is_data_change=True):
+    """Write a commit of a Delta Lake table. `added` maps each new file's name to its values."""
+    actions = [{"remove": {"path": name, "dataChange": is_data_change}} for name in removed]
+    for name, values in (added or {}).items():
+        write_values(directory / name, values)
+        actions.append({"add": {"path": name, "dataChange": is_data_change}})
+    write_log_file(directory, f"{version:020}.json", actions)
+
+
+def make_delta_metadata(column_types, **fields):
+    schema = {"type": "struct", "fields": [{"name": name, "type": kind} for name, kind in column_types.items()]}
+    return {"metaData": {"schemaString": json.dumps(schema)} | fields}
+
+
+def check_nothing_is_added(cluster, dataset, *arguments):
+    expected_count = count_records(cluster, dataset)
+    try_command(cluster, "ingest", dataset, *arguments)
+    record_count = count_records(cluster, dataset)
+    with raise_as_bug():
+        assert record_count == expected_count
+
+
+@mark_open_bug("only the files of a removing commit count as rewritten")
+def test_rows_that_a_delta_table_reloads_are_not_stored_twice(cluster, dataset, tmp_path):
+    write_commit(tmp_path, 0, {"0.parquet": [1, 2], "1.parquet": [3, 4]})
+    cluster.run_command("ingest", dataset, tmp_path, "--skip-stored")
+    write_commit(tmp_path, 1, removed=["1.parquet"])
+    write_commit(tmp_path, 2, {"2.parquet": [3, 4]})
+    check_nothing_is_added(cluster, dataset, tmp_path, "--skip-stored")
+
+
+@mark_open_bug("only `--skip-stored` checks for rewritten files")
+def test_a_compacted_delta_table_is_not_stored_twice(cluster, dataset, tmp_path):
+    write_commit(tmp_path, 0, {"0.parquet": [1, 3], "1.parquet": [2, 4]})
+    cluster.run_command("ingest", dataset, tmp_path)
+    write_commit(tmp_path, 1, {"2.parquet": [4, 3, 2, 1]}, ["0.parquet", "1.parquet"], is_data_change=False)
+    check_nothing_is_added(cluster, dataset, tmp_path)
+
+
+@mark_open_bug("a commit that restates a file makes it count as appended")
+def test_a_restated_delta_file_is_not_stored_twice(cluster, dataset, tmp_path):
+    write_commit(tmp_path, 0, {"0.parquet": [1, 3], "1.parquet": [2, 4]})
+    cluster.run_command("ingest", dataset, tmp_path, "--skip-stored")
+    write_commit(tmp_path, 1, {"2.parquet": [4, 3, 2, 1]}, ["0.parquet", "1.parquet"], is_data_change=False)
+    write_commit(tmp_path, 2, {"2.parquet": [4, 3, 2, 1]}, is_data_change=False)
+    check_nothing_is_added(cluster, dataset, tmp_path, "--skip-stored")
+
+
+@mark_open_bug("every file of the latest checkpoint counts as rewritten")
+def test_files_that_are_appended_before_a_checkpoint_are_stored(cluster, dataset, tmp_path):
+    def append_with_checkpoint(version):
+        write_commit(tmp_path, version, {f"{version}.parquet": [version]})
+        actions = [{"add": {"path": f"{index}.parquet"}} for index in range(version + 1)]
+        write_log_file(tmp_path, f"{version:020}.checkpoint.parquet", actions)
+
+    write_commit(tmp_path, 0, {"0.parquet": [0]})
+    append_with_checkpoint(1)
+    (tmp_path / f"_delta_log/{0:020}.json").unlink()
+    cluster.run_command("ingest", dataset, tmp_path, "--skip-stored")
+    append_with_checkpoint(2)
+    result = try_command(cluster, "ingest", dataset, tmp_path, "--skip-stored")
+    with raise_as_bug():
+        assert result.returncode == 0, result.stderr
+    assert count_records(cluster, dataset) == 3
+
+
+def check_record_count(content, expected_count, *options):
+    document = preview_input(content, *options)
+    with raise_as_bug():
+        assert document.get("record_count") == expected_count, document
+
+
+@mark_open_bug("the columns are those of the first file, not of the table's schema")
+def test_a_change_type_column_of_a_delta_file_is_ignored(tmp_path):
+    pq.write_table(pa.table({"n": [1, 2], "_change_type": pa.nulls(2, pa.string())}), tmp_path / "0.parquet")
+    metadata = make_delta_metadata({"n": "long"}, configuration={"delta.enableChangeDataFeed": "true"})
+    write_log_file(tmp_path, f"{0:020}.json", [metadata, {"add": {"path": "0.parquet"}}])
+    check_record_count(tmp_path, 2)
+
+
+@mark_open_bug("a directory whose name starts with an underscore is skipped, also if the log lists its files")
+def test_a_delta_partition_column_may_start_with_an_underscore(tmp_path):
+    name = "_site"
+    write_values(tmp_path / f"{name}=north/0.parquet", [1, 2])
+    metadata = make_delta_metadata({"n": "long", name: "string"}, partitionColumns=[name])
+    write_log_file(
+        tmp_path,
+        f"{0:020}.json",
+        [metadata, {"add": {"path": f"{name}=north/0.parquet", "partitionValues": {name: "north"}}}],
+    )
+    check_record_count(tmp_path, 2)
+
+
+@mark_open_bug("every command that contains `lldp neighbors` must print a table")
+def test_the_detail_command_in_a_terminal_log_is_ignored():
+    command = "show lldp neighbors Gi1/0/1 detail"
+    detail = "Local Intf: Gi1/0/1\nChassis id: 0000.5e00.5301\nSystem Name: sw2\n\nTotal entries displayed: 1\n"
+    check_record_count(format_table("sw1#", ["sw2", "sw3"]) + f"sw1#{command}\n{detail}sw1#exit\n", 2)
+
+
+@mark_open_bug("a Zeek log is recognized only with the key `ts`")
+def test_a_zeek_log_without_times_is_skipped(tmp_path):
+    (tmp_path / "conn.log").write_text(format_lines(ZEEK_ROW | {"_path": "conn"}))
+    row = {"_path": "loaded_scripts", "_write_ts": "2026-01-05T08:00:00.000000Z", "name": "base/init-bare.zeek"}
+    (tmp_path / "loaded_scripts.log").write_text(format_lines(row))
+    check_record_count(tmp_path, 1, "--schema", "flow")
+
+
+@mark_open_bug("an absent counter is 0")
+def test_a_zeek_row_with_only_one_directions_bytes_is_refused_or_noted(cluster, dataset):
+    row = {name: value for name, value in ZEEK_ROW.items() if name != "resp_ip_bytes"} | {"resp_pkts": 3}
+    result = try_command(cluster, "ingest", dataset, write_text(cluster, format_lines(row), ".log"))
+    with raise_as_bug():
+        assert "resp_ip_bytes" in result.stdout + result.stderr
+
+
+def check_refusal_or_count(content, expected_count, *options):
+    document = preview_input(content, *options)
+    with raise_as_bug():
+        assert "error" in document or document["record_count"] == expected_count, document["records"]
+
+
+@mark_open_bug("a table is recognized only by the metadata above its files")
+@pytest.mark.parametrize("table_format", ["iceberg", "ducklake"])
+def test_the_superseded_files_of_a_table_without_metadata_are_not_read(tmp_path, table_format):
+    schema = pa.schema([pa.field("n", pa.int64(), metadata={"PARQUET:field_id": "1"})])
+    iceberg_schema = {
+        "type": "struct",
+        "schema-id": 0,
+        "fields": [{"id": 1, "name": "n", "required": False, "type": "long"}],
+    }
+    for values in ([1, 2, 3], [1, 2, 30]):  # An update has rewritten the file.
+        name = f"00000-0-{uuid.uuid4()}-0-00001" if table_format == "iceberg" else f"ducklake-{uuid.uuid4()}"
+        with pq.ParquetWriter(tmp_path / f"{name}.parquet", schema, store_schema=False) as writer:
+            writer.write_table(pa.table({"n": values}, schema))
+            if table_format == "iceberg":
+                writer.add_key_value_metadata({"iceberg.schema": json.dumps(iceberg_schema)})
+    check_refusal_or_count(tmp_path, 3)
+
+
+def format_google_entries(*reporters):
+    connection = {"src_ip": "10.0.0.1", "dest_ip": "10.0.0.2", "src_port": 40000, "dest_port": 443, "protocol": 6}
+    payload = {"connection": connection, "start_time": "2026-01-05T00:00:00Z", "end_time": "2026-01-05T00:00:04Z"}
+    payload |= {"bytes_sent": "1000", "packets_sent": "2"}
+    return format_lines(*({"insertId": name, "jsonPayload": payload | {"reporter": name}} for name in reporters))
+
+
+# The files of each input describe 1,000 bytes of traffic.
+REPEATED_TRAFFIC = {
+    "google_both_reporters": [format_google_entries("SRC", "DEST")],
+    "zeek_conn_long": [
+        format_lines(ZEEK_ROW | {"duration": 600.0, "conn_state": "S1", "orig_ip_bytes": 800}),
+        format_lines(ZEEK_ROW),
+    ],
+    "asa_update": [
+        "firstSeen,duration,proto,srcAddr,srcPort,dstAddr,dstPort,packets,bytes,flows\n"
+        "2026-01-05 00:00:00.000,0.000,6,10.0.0.1,40000,10.0.0.2,443,1,800,1\n"
+        "2026-01-05 00:00:00.000,0.000,6,10.0.0.1,40000,10.0.0.2,443,2,1000,1\n"
+    ],
+    "nfdump_out_counters": [
+        "ts,te,td,sa,da,sp,dp,pr,ipkt,ibyt,opkt,obyt\n"
+        "2026-01-05 00:00:00,2026-01-05 00:00:04,4.000,10.0.0.1,10.0.0.2,40000,443,TCP,2,1000,2,1000\n"
+        "Summary\nflows,bytes,packets,avg_bps,avg_pps,avg_bpp\n1,2000,4,0,0,0\n"
+    ],
+}
+
+
+def check_refusal_or_bytes(cluster, dataset, contents, expected_bytes, *options):
+    """Ingest each of `contents` in turn."""
+    for content in contents:
+        if try_command(cluster, "ingest", dataset, write_text(cluster, content, ".log"), *options).returncode != 0:
+            return
+    stored_bytes = sum_column(cluster, dataset, "bytes")
+    with raise_as_bug():
+        assert stored_bytes == expected_bytes
+
+
+@mark_open_bug("the rows are taken for separate traffic")
+@pytest.mark.parametrize("name", REPEATED_TRAFFIC)
+def test_repeated_traffic_is_counted_once(cluster, dataset, name):
+    check_refusal_or_bytes(cluster, dataset, REPEATED_TRAFFIC[name], 1000)
+
+
+@mark_open_bug("a rate is recognized only by its field's name")
+def test_a_rate_under_an_unknown_name_is_applied_or_refused(cluster, dataset):
+    check_refusal_or_bytes(cluster, dataset, [format_lines(GOFLOW_ROW | {"sampling_ratio": 100})], 1500)
+
+
+@mark_open_bug("an export has the rate that was applied, and then equals a collector's output")
+def test_a_converted_export_is_not_scaled_again(cluster, dataset, tmp_path):
+    schema = {"time_received_ns": "timestamp", "src_addr": "ip", "bytes": "u64", "sampling_rate": "u32"}
+    options = ["--schema", cluster.write_schema(schema)]
+    cluster.run_command(
+        "ingest", dataset, write_text(cluster, format_lines(GOFLOW_ROW | {"sampling_rate": 100}), ".json"), *options
+    )
+    cluster.run_command("sort", dataset, "--key", "bytes", "--output", tmp_path, "--addresses", "text")
+    frame = pd.read_parquet(next(tmp_path.glob("sort/part-*"))).drop(columns="sign")
+    check_refusal_or_bytes(
+        cluster, f"{dataset}_copy", [frame.to_json(orient="records", lines=True, date_unit="ns")], 1500, *options
+    )
+
+
+@mark_open_bug("the file equals an ordinary one with another meaning")
+@pytest.mark.parametrize(
+    ("content", "expected_count"),
+    [
+        pytest.param("web,paris,dell\nmail,lyon,cisco\nproxy,nice,juniper\n", 3, id="record_like_a_header"),
+        pytest.param("DC1,core,2026\nr1,r2,5\nr2,r3,6\n", 2, id="title_like_a_link"),
+    ],
+)
+def test_an_ambiguous_first_line_is_refused(content, expected_count):
+    check_refusal_or_count(content, expected_count)
+
+
+@mark_open_bug("text has no end marker")
+@pytest.mark.parametrize("cut_bytes", [3, 5], ids=["within_the_last_field", "between_rows"])
+def test_a_truncated_text_file_is_refused(cut_bytes):
+    document = preview_input("n\n1500\n2500\n3500\n"[:-cut_bytes])
+    with raise_as_bug():
+        assert "error" in document or [record["n"] for record in document["records"]] == [1500, 2500, 3500]
+
+
+@mark_open_bug("the record equals that of a collector that omits zeros")
+def test_a_collectors_record_without_a_kept_key_is_not_stored_with_zero():
+    content = format_lines(GOFLOW_ROW | {"n": 1500}, GOFLOW_ROW, GOFLOW_ROW | {"n": 3500})
+    check_refusal_or_count(content, 2, "--keep", "n")
