@@ -1,0 +1,107 @@
+"""Open bugs of rollbacks, recoveries, upgrades and sudden failures."""
+
+import contextlib
+import os
+from pathlib import Path
+
+from support.cluster import read_process_state
+from support.commands import ingest_values, try_command, try_finish_command, write_text
+from support.failpoint_gate import FailpointGate
+from support.open_bugs import mark_open_bug, raise_as_bug
+from support.storage import ingest_rows, start_ingest
+from test_catalog_recovery import CONTROL_PLANE, list_worker_ids, start_processes
+from test_rollback_witnesses import TABLES, start_loaded_cluster
+from test_rolling_upgrade import NEW, restart_processes
+from test_witness_quorum import kill_simultaneously, restore_snapshots, take_snapshots
+
+SUM_JOB = {"name": "sum", "kind": "totals", "dataset": "t", "sum": ["value"]}
+
+
+@mark_open_bug("the started disks equal those of a plain restart")
+def test_snapshots_of_all_machines_but_a_dead_one_are_not_served(start_cluster):
+    """See journal/rollback-evidence.md. test_witness_quorum.py requires service from the same state."""
+    cluster = start_loaded_cluster(start_cluster, 9)
+    process_ids = CONTROL_PLANE + list_worker_ids(range(1, 9))
+    snapshots = take_snapshots(cluster, process_ids)
+    ingest_rows(cluster, "t", TABLES[1])
+    restore_snapshots(cluster, snapshots)
+    start_processes(cluster, process_ids)
+    description = cluster.run_json("dataset", "describe", "t", expected_status=None)
+    with raise_as_bug():
+        assert description.get("record_count") != len(TABLES[0])
+
+
+@mark_open_bug("the workers witness only the catalog's position")
+def test_an_etcd_without_the_latest_results_is_not_served(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    snapshots = take_snapshots(cluster, ["metadata-0"])
+    cluster.run_command("run", cluster.write_json({"jobs": [SUM_JOB]}), "--run-id", "night")
+    restore_snapshots(cluster, snapshots)
+    try_command(cluster, "cluster", "up")
+    report = cluster.run_json("batch", "show", "night", expected_status=None)
+    with raise_as_bug():
+        assert report.get("error", {}).get("code") != "not_found"
+
+
+@mark_open_bug("batches and their results are only in etcd")
+def test_a_recovery_keeps_the_results(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    cluster.run_command("run", cluster.write_json({"jobs": [SUM_JOB]}), "--run-id", "night")
+    cluster.stop_cluster()
+    cluster.replace_data_directory("metadata-0")
+    cluster.run_command("cluster", "recover")
+    result = try_command(cluster, "batch", "show", "night")
+    with raise_as_bug():
+        assert result.returncode == 0, result.stderr
+
+
+@mark_open_bug("the number of witnesses can be lowered only with as many witnesses")
+def test_two_of_nine_machines_take_ingests_after_a_sudden_failure(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 9)
+    kill_simultaneously(cluster, list_worker_ids(range(2, 9)))
+    result = try_finish_command(start_ingest(cluster, "t", TABLES[1]), 25)
+    with raise_as_bug():
+        assert result.returncode == 0, result.stdout + result.stderr
+
+
+@mark_open_bug("the wait for a replica on the leader's version has no timeout")
+def test_a_job_ends_while_only_the_leader_is_upgraded(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    restart_processes(cluster, ["coordinator-0"], NEW)
+    process = cluster.start_command("run", cluster.write_json({"stall_timeout_seconds": 2, "jobs": [SUM_JOB]}))
+    result = try_finish_command(process, 15)
+    with raise_as_bug():
+        assert result.returncode >= 0, result.stderr
+
+
+def find_cached_table(cluster, worker_id, label):
+    """Return the path of the worker's descriptor of a stored table with `label`, or None."""
+    for path in Path(f"/proc/{cluster.get_pid(worker_id)}/fd").iterdir():
+        with contextlib.suppress(OSError):
+            target = os.readlink(path)
+            if (
+                target.startswith(str(cluster.directory))
+                and target.endswith("(deleted)")
+                and label.encode() in path.read_bytes()
+            ):
+                return path
+    return None
+
+
+@mark_open_bug("a worker maps its copy of a table")
+def test_an_unreadable_copy_of_a_table_ends_no_worker(start_cluster):
+    cluster = start_cluster(2)
+    for day in range(6):
+        ingest_values(cluster, "t", range(1000), day)
+    cluster.run_command("table", "put", "site", write_text(cluster, "key,label\n7,customer-of-paris\n"))
+    cluster.set_failpoint("scan.skip_rebalancing", "enable")
+    pid = cluster.get_pid("worker-0")
+    gate = FailpointGate(cluster, f"task.scan.after_claim@{pid}")
+    process = cluster.start_batch([SUM_JOB | {"where": "site(value) = 'customer-of-paris'"}])
+    gate.wait_for_thread()
+    if path := find_cached_table(cluster, "worker-0", "customer-of-paris"):
+        os.truncate(path, 0)  # An access to the mapping then raises SIGBUS, as it does after a read error.
+    gate.release_thread()
+    assert cluster.finish_batch(process)["jobs"][0]["result"]["rows"][0]["count"] == 6
+    with raise_as_bug():
+        assert read_process_state(pid) is not None
