@@ -43,15 +43,17 @@ class Participant {
   auto list_filter_indexes() const {
     return std::views::iota(first_filter_index_, first_filter_index_ + declaration_.filters.size());
   }
-  bool can_select_rows(const FilterSet& filters) const {
-    return is_active() &&
+  // Returns false if the bounds of `block`, which `filters` have started, show that the task needs none of its rows.
+  bool selects_block(const BlockView& block, const FilterSet& filters) const {
+    return is_active() && may_be_within_limit(block, get_word_limit()) &&
            std::ranges::any_of(list_filter_indexes(), [&](size_t index) { return filters.can_select_rows(index); });
   }
 
   // Returns whether the task selects any row of `block`.
   bool add_block(size_t thread_index, const SegmentInfo& segment, ScannedBlock block, FilterSet& filters) {
     const auto has_rows = [&](size_t index) { return filters.count_rows(index) > 0; };
-    if (!can_select_rows(filters) || !selector_.selects_segment(segment)) return false;
+    // The block lacks the task's words if select_words excluded the task. Its limit can only have narrowed since.
+    if (!selects_block(*block.block, filters) || !selector_.selects_segment(segment)) return false;
     std::tie(block.begin_row, block.end_row) = selector_.find_rows(*block.block);
     if (block.begin_row == block.end_row || std::ranges::none_of(list_filter_indexes(), has_rows)) return false;
     use_slot(thread_index, [&](Slot& slot) {
@@ -215,13 +217,12 @@ class SharedScan {
     if (!batch_filter_.can_select_rows(0)) return;
     filters_.start_block(summary);
     for (const Participant& participant : participants_) {
-      if (!participant.can_select_rows(filters_) || !participant.get_selector().may_select_rows(summary)) continue;
-      const std::optional<WordLimit> limit = participant.get_word_limit();
-      if (!may_be_within_limit(summary, limit)) continue;
+      if (!participant.selects_block(summary, filters_) || !participant.get_selector().may_select_rows(summary))
+        continue;
       for (const uint32_t word : participant.get_declaration().words) mark_deferred_word(uses[word]);
       mark_deferred_word(uses.back());  // The sign.
       for (const size_t index : participant.list_filter_indexes()) filters_.mark_needed_words(index, uses);
-      if (limit) uses[limit->word] = kNeededWord;
+      if (const std::optional<WordLimit> limit = participant.get_word_limit()) uses[limit->word] = kNeededWord;
     }
     if (uses.back() == kUnusedWord) return;
     for (const Participant& participant : participants_) participant.get_selector().mark_key_words(uses);
