@@ -1,9 +1,11 @@
 """`tercet table`, and lookups in its tables."""
 
+import contextlib
 import itertools
 import random
 from collections import Counter
 from ipaddress import IPv4Address, IPv6Address, ip_network
+from pathlib import Path
 
 import pytest
 from support.cluster import TERCET_PROGRAM
@@ -167,3 +169,41 @@ def test_a_table_survives_a_failover_and_the_loss_of_etcd_and_a_disk(start_clust
     assert cluster.run_json("table", "list")["tables"] == [table]
     report = ingest_records(cluster).run_batch([make_job("router(exporter_id)")])
     assert get_counts(report) == Counter("edge" if record[1] == 0x7F000002 else "" for record in RECORDS)
+
+
+def list_cached_copies(cluster, content):
+    """Return the descriptors of the servers' unnamed files that contain `content`."""
+    paths = []
+    for process in cluster.list_processes("worker") + cluster.list_processes("coordinator"):
+        for path in Path(f"/proc/{process['pid']}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if str(path.readlink()).endswith("(deleted)") and content in path.read_bytes():
+                    paths.append(path)
+    return paths
+
+
+@pytest.mark.parametrize("damage", ["label", "index", "truncation"])
+def test_a_damaged_cached_copy_changes_no_result(start_cluster, damage):
+    cluster, label = ingest_records(start_cluster()), "customer-of-paris"
+    put_table(cluster, "site", ["prefix,label", f"10.0.0.0/8,{label}"])
+    jobs = [
+        make_job("site(addr)", where=f"site(addr) = '{label}'"),
+        {"name": "heavy", "kind": "heavy_hitters", "dataset": "flows", "key": ["site(addr)"], "phi": 0.5},
+    ]
+    expected_count = sum(record[0].version == 4 for record in RECORDS)
+    for _ in range(3):
+        report = cluster.run_batch(jobs, cluster.create_path())
+        assert get_counts(report) == {label: expected_count}
+        assert [item["key"] for item in report["jobs"][1]["result"]["items"]] == [[label]]
+        paths = list_cached_copies(cluster, label.encode())
+        assert paths
+        for path in paths:
+            image = path.read_bytes()
+            with path.open("r+b") as file:
+                if damage == "truncation":
+                    file.truncate(64)
+                elif damage == "label":
+                    file.write(image.replace(b"customer", b"bustomer"))
+                else:
+                    file.write(image.replace((10 << 24).to_bytes(4, "little"), (11 << 24).to_bytes(4, "little")))
+    assert all(process["state"] == "up" for process in cluster.list_processes())

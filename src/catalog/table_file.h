@@ -35,17 +35,17 @@ class TableCache {
   std::shared_ptr<const StoredTable> open_table(const TableReference& reference);
 
  private:
+  class ImageFile;
+
   struct Entry {
     TableReference reference;
     std::mutex mutex;  // Guards the members below.
-    std::optional<File> file;
-    Clock::time_point verification_time;
+    std::shared_ptr<ImageFile> file;
     std::weak_ptr<const StoredTable> table;
     std::shared_ptr<const StoredTable> kept_table;
   };
 
   std::shared_ptr<Entry> use_entry(const TableReference& reference);
-  File fetch_image(const TableReference& reference) const;
 
   std::function<Path()> choose_directory_;
   FileReader read_file_;

@@ -39,26 +39,55 @@ TableImage build_table_image(std::string_view text) {
   return image;
 }
 
-StoredTable::Mapping::Mapping(const File& file) {
-  const size_t size = file.get_size();
-  void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get_descriptor(), 0);
-  if (address == MAP_FAILED)
-    throw_error(ErrorCode::kIo, "cannot map {}: {}", file.get_path().string(), std::generic_category().message(errno));
+StoredTable::Mapping::Mapping(size_t size) {
+  // RLIMIT_DATA would count a private mapping in full.
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address == MAP_FAILED) throw std::bad_alloc();
   bytes = {static_cast<uint8_t*>(address), size};
 }
 
 StoredTable::Mapping::~Mapping() { munmap(bytes.data(), bytes.size()); }
 
-StoredTable::StoredTable(const File& file)
-    : mapping_(file),
-      index_(unread_bytes_),
-      label_offsets_(take_image_array<uint32_t>(unread_bytes_)),
-      label_text_(take_image_array<char>(unread_bytes_)) {}
+StoredTable::StoredTable(const TableReference& reference, PieceReader read_piece)
+    : read_piece_(std::move(read_piece)),
+      mapping_(reference.index_bytes + reference.label_bytes),
+      index_image_(mapping_.bytes.first(reference.index_bytes)),
+      is_piece_loaded_(divide_rounding_up(mapping_.bytes.size(), kTablePieceBytes)) {
+  ByteSpan labels = mapping_.bytes.subspan(reference.index_bytes);
+  const auto load_array_size = [&] { load_range(labels.first(std::min(labels.size(), kImageAlignment))); };
+  load_array_size();
+  label_offsets_ = take_image_array<uint32_t>(labels);
+  load_array_size();
+  label_text_ = take_image_array<char>(labels);
+}
+
+void StoredTable::load_range(ByteSpan range) const {
+  const size_t begin = range.data() - mapping_.bytes.data();
+  for (size_t index = begin / kTablePieceBytes; index * kTablePieceBytes < begin + range.size(); ++index) {
+    if (is_piece_loaded_[index]) continue;
+    const std::scoped_lock lock(mutex_);
+    if (is_piece_loaded_[index]) continue;
+    const MutableByteSpan rest = mapping_.bytes.subspan(index * kTablePieceBytes);
+    read_piece_(index, rest.first(std::min(rest.size(), kTablePieceBytes)));
+    is_piece_loaded_[index] = true;
+  }
+}
+
+const PrefixIndex& StoredTable::get_index() const {
+  load_range(index_image_);
+  const std::scoped_lock lock(mutex_);
+  ByteSpan image = index_image_;
+  return index_ ? *index_ : index_.emplace(image);
+}
 
 std::string_view StoredTable::get_label(size_t index) const {
   check_invariant(index + 1 < label_offsets_.size(), "a table of {} labels has no label {}", label_offsets_.size() - 1,
                   index);
-  return {label_text_.data() + label_offsets_[index], label_text_.data() + label_offsets_[index + 1]};
+  load_range(view_bytes(label_offsets_.subspan(index, 2)));
+  const std::string_view label(label_text_.data() + label_offsets_[index],
+                               label_text_.data() + label_offsets_[index + 1]);
+  load_range(view_bytes(label));
+  return label;
 }
 
 std::optional<uint32_t> StoredTable::find_label(std::string_view label) const {

@@ -1,4 +1,4 @@
-// An *image* is a sequence of arrays that is used where it is mapped. Each array follows its size in bytes, and both
+// An *image* is a sequence of arrays that is used where it is loaded. Each array follows its size in bytes, and both
 // are padded to 64 bytes.
 #pragma once
 

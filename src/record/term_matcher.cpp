@@ -31,7 +31,7 @@ TermMatcher::TermMatcher(const Schema& schema, const FilterNode& node)
 size_t TermMatcher::get_memory_bytes(const FilterGraph& graph) {
   constexpr size_t kMatcherBytes = kKiB;
   constexpr size_t kLabelOverheadBytes = 128;
-  constexpr size_t kLabelSearchBytes = 2 * kMiB;  // The pages that a binary search maps.
+  constexpr size_t kLabelSearchBytes = 2 * kMiB;  // The pieces that a binary search loads.
   std::set<TableReference> tables;
   size_t size = 0;
   for (size_t index = 0; index < graph.get_node_count(); ++index) {
