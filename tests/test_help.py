@@ -1,5 +1,6 @@
 import json
 import re
+import shlex
 import subprocess
 from pathlib import Path
 
@@ -52,3 +53,12 @@ def test_a_failed_write_to_stdout_fails_the_command(job_count):
         )
     assert result.returncode == 1
     assert "cannot write to stdout: No space left" in result.stderr
+
+
+def test_the_example_of_a_deletion_runs(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    path = cluster.create_path(".csv")
+    path.write_text("src_addr,dst_addr\n192.0.2.7,192.0.2.1\n192.0.2.1,192.0.2.7\n192.0.2.1,192.0.2.2\n")
+    cluster.run_command("ingest", "flows", path)
+    (example,) = re.findall(r"tercet (dataset delete flows .*)", next(read_help_pages(("dataset", "delete")))[1])
+    assert cluster.run_json(*shlex.split(example))["removed_record_count"] == 2

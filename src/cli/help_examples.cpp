@@ -26,7 +26,7 @@ constexpr auto kExamples = std::to_array<std::string_view>({
     "dataset describe flows",
     "dataset undo flows day-2026-01-05",
     "dataset expire flows --before 2026-01-01",
-    "dataset delete flows --where 'src_addr = 192.0.2.7 or dst_addr = 192.0.2.7'",
+    "dataset delete flows --where \"src_addr = '192.0.2.7' or dst_addr = '192.0.2.7'\"",
     "dataset add-column flows src_as --type u32 --default 0",
     "dataset compact links --net",
     "dataset set-sort-key flows dst_addr,src_addr",
