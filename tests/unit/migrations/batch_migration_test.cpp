@@ -46,8 +46,7 @@ TEST(BatchMigrationTest, MigratesARepairOfVersion3) {
 }
 
 TEST(BatchMigrationTest, RefusesANewerVersion) {
-  Bytes bytes = encode_stored_record(BatchSummary());
-  ++bytes[sizeof(uint32_t)];
+  const Bytes bytes = encode_stored_record(BatchSummary(), kNewestFeatureVersion + 1);
   EXPECT_THROW(decode_batch_record<BatchSummary>(bytes), Error);
 }
 
