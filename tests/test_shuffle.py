@@ -42,6 +42,7 @@ def get_shuffle_round(report):
 
 
 def test_shuffle_beyond_memory_is_written_and_read_once(cluster):
+    cluster.ignore_host_stalls()
     assert get_shuffle_round(cluster.run_checked_batch([SORT]))["bytes_spilled"] == 0
     # Parts that wait for the client count as scratch writes too, so the output is narrow and only the key is wide.
     job = SORT | {"key": list(dict.fromkeys([*SORT["key"], *FLOW_SCHEMA])), "columns": ["protocol"]}
@@ -61,6 +62,7 @@ def test_shuffle_beyond_memory_is_written_and_read_once(cluster):
 
 @pytest.mark.parametrize("round_budget", [2, 3])
 def test_small_shuffle_stays_in_memory_only_with_a_spare_round(cluster, round_budget):
+    cluster.ignore_host_stalls()
     report = cluster.run_checked_batch([SMALL_SORT | {"rounds": round_budget}])
     if round_budget == 3:
         assert report["io"]["scratch_written_bytes"] == 0

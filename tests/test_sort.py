@@ -102,6 +102,7 @@ def test_no_worker_exceeds_its_share(cluster, flows, shape, is_net):
         indexes[: 100_000 if shape == "identical" else 30_000] = 0
         signs = np.where(is_net & (indexes == 0) & (np.arange(len(indexes)) % 5 == 0), -1, 1)
         cluster.ingest_table(dataset, set_signs(flows.take(indexes), signs), FLOW_SCHEMA)
+    cluster.ignore_host_stalls()
     job = build_sort("balanced", dataset, FLOW_KEY, net=is_net, where="dst_port = 80" if shape == "filtered" else None)
     output_directory = cluster.create_path()
     report = cluster.run_checked_batch([job], output_directory=output_directory)["jobs"][0]

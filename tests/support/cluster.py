@@ -226,6 +226,16 @@ class Cluster(LocalCluster):
         staging_path.write_text(action)
         return staging_path.replace(path)
 
+    def ignore_host_stalls(self):
+        """Make the leader wait for a delayed worker, for a test that asserts the costs of a run without faults."""
+        for name in [
+            "membership.extend_timeout",
+            "scan.skip_rebalancing",
+            "round.skip_rebalancing",
+            "worker.ignore_slowness",
+        ]:
+            self.set_failpoint(name, "enable")
+
     def wait_for_failpoint(self, path):
         """Wait until a process reaches the `once` failpoint that `path` arms."""
         wait_until(lambda: not path.exists(), f"a process reaches failpoint {path.name}")

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/failpoint.h"
 #include "coordinator/scheduling/median.h"
 #include "coordinator/scheduling/partial_outputs.h"
 
@@ -234,7 +235,7 @@ void place_round(TaskGraph& graph, const Stage& stage) {
 }
 
 void rebalance_round(TaskGraph& graph, const Stage& stage) {
-  if (stage.has_pending_units() || !stage.has_all_inputs()) return;
+  if (stage.has_pending_units() || !stage.has_all_inputs() || evaluate_failpoint("round.skip_rebalancing")) return;
   RoundTargets targets(graph, stage);
   targets.keep_idle_targets();
   if (targets.is_empty()) return;

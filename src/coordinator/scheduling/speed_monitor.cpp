@@ -5,6 +5,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/failpoint.h"
 #include "coordinator/scheduling/loss_detector.h"
 #include "coordinator/scheduling/median.h"
 #include "coordinator/scheduling/scan_estimate.h"
@@ -250,7 +251,8 @@ void SpeedMonitor::abandon_outputs(WorkerId worker, const Stage& awaited_stage) 
 
 bool SpeedMonitor::mark_slow(WorkerId id, Slowdown slowdown) {
   const ScheduledWorker& worker = workers_.get_worker(id);
-  if (worker.slowdown || !workers_.can_avoid_another_worker()) return false;
+  if (worker.slowdown || !workers_.can_avoid_another_worker() || evaluate_failpoint("worker.ignore_slowness"))
+    return false;
   spdlog::info("worker_slow worker={} resource={} relative_speed={:.2f}", worker.description.name,
                get_resource_name(slowdown.resource), slowdown.relative_speed);
   workers_.set_slowdown(id, slowdown);
