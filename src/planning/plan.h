@@ -95,6 +95,9 @@ struct RoundSpec {
   std::vector<JobIndex> jobs;
   std::vector<JobIndex> full_shuffle_jobs;  // Those of `jobs` that move a constant share of their input.
   std::vector<StageId> inputs;              // Scans, or earlier rounds whose tasks wrote chunks.
+  // The expected share of each input that this stage reads, if a round's stages divide it. An input's shares add up
+  // to 1.
+  std::vector<double> input_shares;
   StageSpec stage;
   std::vector<Bytes> task_parameters;  // One per task. Tasks are spread evenly over the workers.
   // Parts are exported or stored as they finish.

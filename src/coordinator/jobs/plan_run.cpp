@@ -315,6 +315,7 @@ StageDefinition PlanRun::define_round_stage(RoundSpec& round) const {
   definition.jobs = round.jobs;
   definition.inputs = round.inputs;
   definition.first_partition = round.first_partition;
+  definition.input_shares = round.input_shares;
   if (!round.part_outputs.empty()) definition.report_hashes = read_report_hashes(round, definition.id);
   definition.task_parameters = std::move(round.task_parameters);
   definition.is_repair = submission_.repair && !round.part_outputs.empty();

@@ -80,7 +80,9 @@ uint64_t BudgetRound::count_repeated_shuffles(JobIndex job, uint64_t JobMeasurem
   if (!is_full_shuffle(job)) return 0;
   uint64_t retry_bytes = 0;
   uint64_t input_bytes = 0;
+  uint64_t received_bytes = 0;
   uint64_t measured_window_count = 0;
+  uint64_t ended_window_count = 0;
   const size_t probe_count = count_probe_windows(job);
   for (const RoundStage& stage : stages | std::views::drop(probe_count)) {
     const auto& jobs = stage.get_meter().get_measurement().jobs;
@@ -88,7 +90,11 @@ uint64_t BudgetRound::count_repeated_shuffles(JobIndex job, uint64_t JobMeasurem
     retry_bytes += jobs.at(job).*repeated_bytes;
     input_bytes += jobs.at(job).input_bytes;
     measured_window_count += jobs.at(job).input_bytes > 0 || stage.get_status().has_all_reports ? 1 : 0;
+    received_bytes += jobs.at(job).received_bytes;
+    ended_window_count += stage.get_meter().get_measurement().end_unix_ms != 0 ? 1 : 0;
   }
+  // The inputs' size is only an estimate, since tasks need not read all of it.
+  if (ended_window_count == window_count - probe_count && received_bytes > 0) return retry_bytes / received_bytes;
   // A window whose input does not exist yet is taken to be as large as the others.
   return input_bytes == 0 ? 0 : retry_bytes * measured_window_count / (input_bytes * (window_count - probe_count));
 }

@@ -27,6 +27,7 @@ StageMeter::StageMeter(const RoundSpec& round, StageMeasurement checkpoint, cons
       full_shuffle_jobs_(round.full_shuffle_jobs),
       shares_shuffle_(round.shares_shuffle),
       is_all_traffic_shared_(round.part_outputs.size() > 1),
+      min_input_share_(round.input_shares.empty() ? 1 : std::ranges::min(round.input_shares)),
       checkpoint_(std::move(checkpoint)) {
   if (result != nullptr) closed_measurement_ = result->measurement;
   record_stored_checkpoint(checkpoint_);
@@ -65,8 +66,9 @@ void StageMeter::update_usage(const RoundUsage& usage) {
     total.transferred_bytes = std::max(transferred_bytes, total.received_bytes + retry_bytes);
     // Whatever exceeds one copy of the input was repeated. Until the stage ends, a worker may still return with the
     // output of an earlier leader's attempt, so the bytes of such attempts do not count as repeated sooner.
+    const auto max_input_bytes = static_cast<uint64_t>(static_cast<double>(total.input_bytes) / min_input_share_);
     const uint64_t required_bytes =
-        measurement_.end_unix_ms != 0 ? total.received_bytes : std::max(total.input_bytes, total.received_bytes);
+        measurement_.end_unix_ms != 0 ? total.received_bytes : std::max(max_input_bytes, total.received_bytes);
     total.retry_bytes = std::max(retry_bytes + required_bytes, total.transferred_bytes) - required_bytes;
   }
   measurement_.unmeasured_attempts = usage.unmeasured_attempts;

@@ -37,6 +37,7 @@ class StageMeter {
   std::vector<JobIndex> full_shuffle_jobs_;
   bool shares_shuffle_;
   bool is_all_traffic_shared_;  // Sorts of one order read the same partitions.
+  double min_input_share_;      // `input_bytes` divided by it is at least the stage's input.
   StageMeasurement checkpoint_;
   std::optional<StageMeasurement> closed_measurement_;
   StageMeasurement measurement_;

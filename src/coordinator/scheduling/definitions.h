@@ -36,7 +36,7 @@ struct PlanDefinition {
 
 // What one round moved for one job, as measured by the readers.
 struct JobUsage {
-  uint64_t input_bytes = 0;     // The largest size that the producers' outputs have had for the job.
+  uint64_t input_bytes = 0;     // The largest size that the stage's share of its inputs has had for the job.
   uint64_t received_bytes = 0;  // By each task's first accepted attempt.
   uint64_t network_bytes = 0;
   uint64_t spilled_bytes = 0;
@@ -86,6 +86,7 @@ struct StageDefinition {
 
   std::vector<JobIndex> jobs;  // Sorted.
   std::vector<StageId> inputs;
+  std::vector<double> input_shares;  // See RoundSpec.
   std::vector<Bytes> task_parameters;
   std::vector<PartDefinition> parts;
   bool has_stored_reports = false;  // An earlier leader closed the round.

@@ -1,5 +1,8 @@
 #include "coordinator/scheduling/usage_meter.h"
 
+#include <cmath>
+#include <ranges>
+
 namespace tercet {
 namespace {
 
@@ -15,7 +18,8 @@ uint64_t sum_received_bytes(const AttemptTraffic& traffic) {
 
 }  // namespace
 
-UsageMeter::UsageMeter(const StageDefinition& definition) : task_input_bytes_(definition.task_parameters.size()) {
+UsageMeter::UsageMeter(const StageDefinition& definition)
+    : input_shares_(definition.input_shares), task_input_bytes_(definition.task_parameters.size()) {
   for (const auto& [id, attempt] : definition.unmeasured_attempts)
     unmeasured_.add_entry(id, {.attempt = attempt, .permit = InputPermit::kGranted, .lost_traffic = AttemptTraffic()});
 }
@@ -135,9 +139,11 @@ void UsageMeter::update_input_bytes(std::span<const UsageMeter* const> producers
   for (const UsageMeter* producer : producers) output_count += producer->added_output_count_;
   if (std::exchange(measured_output_count_, output_count) == output_count) return;
   std::map<JobIndex, uint64_t> input_sizes;
-  for (const UsageMeter* producer : producers) {
+  for (const auto& [index, producer] : std::views::enumerate(producers)) {
+    const double share = input_shares_.empty() ? 1 : input_shares_.at(index);
     for (const auto& [job, size] : producer->written_bytes_) {
-      if (is_job_read(job, jobs)) input_sizes[job] += size;
+      if (is_job_read(job, jobs))
+        input_sizes[job] += static_cast<uint64_t>(std::ceil(share * static_cast<double>(size)));
     }
   }
   for (const auto& [job, size] : input_sizes)

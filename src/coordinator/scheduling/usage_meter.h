@@ -41,6 +41,7 @@ class UsageMeter {
   void record_first_result(WorkerId worker, const AttemptStatus& status);
   void charge_unmeasured_attempts(uint32_t task_index, const AttemptTraffic& whole_input);
 
+  std::vector<double> input_shares_;  // See RoundSpec.
   RoundUsage usage_;
   UnmeasuredAttempts unmeasured_;
   std::vector<uint64_t> task_input_bytes_;  // See UnmeasuredAttempt. Empty for a scan.

@@ -365,7 +365,7 @@ class SortPlanRun {
     }
   }
 
-  // The group's stages read `inputs`, and `scans`, which no other stage reads.
+  // The group's stages read `inputs`, which have rows of all parts, and `scans`, which no other stage reads.
   void start_group(ScanGroup group, std::vector<StageSpec> scans, std::vector<StageId> inputs) {
     while (!open_groups_.empty() &&
            open_groups_.size() >= std::min(group.max_open_count, open_groups_.front().max_open_count)) {
@@ -377,8 +377,14 @@ class SortPlanRun {
     wait_for_scratch_space(group.shuffle_bytes);
     for (StageSpec& scan : scans) inputs.push_back(group.scan = context_.define_scan(std::move(scan)));
     for (ShuffleWindow& window : group.windows) {
-      for (const KeyWindow parts : window.list_stage_parts())
-        window.stages.push_back(context_.start_round(plan_next_stage(*window.shuffle, parts, inputs)));
+      for (const KeyWindow parts : window.list_stage_parts()) {
+        RoundSpec round = plan_next_stage(*window.shuffle, parts, inputs);
+        const double part_count = parts.get_part_count();
+        round.input_shares.assign(inputs.size() - scans.size(),
+                                  part_count / window.shuffle->sort.shape.counts.part_count);
+        round.input_shares.resize(inputs.size(), part_count / window.parts.get_part_count());
+        window.stages.push_back(context_.start_round(std::move(round)));
+      }
     }
     for (const StageId scan : std::span(inputs).last(scans.size())) context_.release_stage(scan);
     open_groups_.push_back(std::move(group));
