@@ -94,15 +94,15 @@ class Case:
             ]
         )
         if self.uses_time is None:
-            self.add_bins(generator, column)
+            self.add_bins(column, WATERMARK + generator.choice([-DAY_MS, 0]))
         if generator.random() < 0.8:
             self.add_filter(*generate_filter(generator, 3, list(unused_masks)))
         if generator.random() < 0.1:
             self.add_filter(COLUMN_COMPARISON, lambda record: record.time < record.seen)
             self.uses_time = True
 
-    def add_bins(self, generator, column):
-        first, end = WATERMARK + generator.choice([-DAY_MS, 0]), WATERMARK + 2 * DAY_MS
+    def add_bins(self, column, first):
+        end = WATERMARK + 2 * DAY_MS
         self.job["sum_per"] = {"bin": f"{column}/1d", "from": format_time(first), "to": format_time(end)}
         self.predicates.append(lambda record: first <= getattr(record, column) < end)
         self.uses_time = column == "time"
@@ -114,8 +114,13 @@ class Case:
     def is_selected(self, record):
         return all(predicate(record) for predicate in self.predicates)
 
+    def has_expired_bins(self):
+        return "sum_per" in self.job and self.job["sum_per"]["from"] < format_time(WATERMARK)
+
     def must_fail(self, is_link_log):
         """Apply the rule of docs/filters.md by evaluating the filters on every kind of record."""
+        if self.has_expired_bins():
+            return True
         for flags, seen in itertools.product(range(8), (0, WATERMARK + DAY_MS)):
             selections = {time: self.is_selected(Record(0, 0, time, seen, flags)) for time in TIMES}
             for earlier, later in itertools.pairwise(TIMES):
@@ -165,7 +170,8 @@ def test_a_job_fails_with_its_remedies_or_is_right(cluster, is_link_log, seed):
         for case, job, report in zip(cases, jobs, batch["jobs"], strict=True):
             if not job_fields and case.must_fail(is_link_log):
                 assert report["state"] == "failed", (batch_where, job)
-                assert f'start "where" at the watermark {format_time(WATERMARK)}' in report["error"]
+                remedy = 'set "from" to' if case.has_expired_bins() else 'start "where" at the watermark'
+                assert f"{remedy} {format_time(WATERMARK)}" in report["error"]
                 assert 'set "allow_expired"' in report["error"]
                 failed_cases.append(case)
             else:
@@ -183,7 +189,11 @@ def test_a_job_fails_with_its_remedies_or_is_right(cluster, is_link_log, seed):
     assert not run_cases(failed_cases, stored_records, {"allow_expired": True})
     for case in failed_cases:
         case.add_filter(f"time >= '{format_time(WATERMARK)}'", lambda record: record.time >= WATERMARK)
-    assert not run_cases(failed_cases, records, {})
+    binned_cases = [case for case in failed_cases if case.has_expired_bins()]
+    assert run_cases(failed_cases, records, {}) == binned_cases
+    for case in binned_cases:
+        case.add_bins(case.job["sum_per"]["bin"].removesuffix("/1d"), WATERMARK)
+    assert binned_cases and not run_cases(binned_cases, records, {})
 
 
 def test_a_sort_of_a_folded_log_is_not_partitioned_by_time(cluster):

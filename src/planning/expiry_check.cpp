@@ -29,6 +29,18 @@ std::string describe_loss(const JobInput& input, const SelectedRanges& times, co
   return {};
 }
 
+// No filter helps, since a bin that it empties counts as 0.
+void check_bins(const CountedBins& bins, Word watermark, const std::string& dataset_name) {
+  if (bins.first_time >= watermark) return;
+  const uint64_t expired_bin_count = divide_rounding_up(watermark - bins.first_time, bins.bin_milliseconds);
+  throw_error(
+      ErrorCode::kInvalidInput,
+      "\"sum_per\" has \"from\" {}, below the watermark {} of dataset \"{}\"; set \"from\" to {} or later, or set "
+      "\"allow_expired\" to rank the bins as the expiry left them",
+      format_time(bins.first_time), format_time(watermark), dataset_name,
+      format_time(bins.first_time + expired_bin_count * bins.bin_milliseconds));
+}
+
 }  // namespace
 
 void check_expiry(const JobSpec& job, const JobFamily& family, const DatasetProfile& dataset, TimePruner& pruner) {
@@ -36,8 +48,9 @@ void check_expiry(const JobSpec& job, const JobFamily& family, const DatasetProf
   const auto get_times = [&](const std::string& where) {
     return pruner.get_selected_times(where, job.batch_where, /*includes_expired=*/true);
   };
-  if (job.allows_expired || watermark == 0 || get_times(job.where).get_bounds().minimum >= watermark) return;
+  if (job.allows_expired || watermark == 0) return;
   const JobInput input = family.describe_input(job, dataset);
+  if (input.counted_bins) check_bins(*input.counted_bins, watermark, job.dataset);
   const SelectedRanges times = get_times(input.where);
   if (times.get_bounds().minimum >= watermark) return;
   const std::string loss = describe_loss(input, times, dataset, watermark);

@@ -19,11 +19,18 @@ inline constexpr uint32_t kMaxResultRowCount = 10'000;
 // This field makes a sort or a totals job compute only that many of its rows, as its result and without parts.
 inline constexpr const char* kPreviewField = "preview";
 
+// Consecutive time bins, each of which counts even if it has no record.
+struct CountedBins {
+  Word first_time = 0;
+  uint64_t bin_milliseconds = 0;
+};
+
 // What a job's answer depends on.
 struct JobInput {
   std::string where;                 // The job's filter, with any that its other fields imply.
   std::vector<uint32_t> words;       // Of a record. Includes the first word of each column that the job uses.
   bool needs_whole_history = false;  // A record's effect depends on all earlier ones, however old.
+  std::optional<CountedBins> counted_bins;
 };
 
 // Each throws kInvalidInput if the job's fields are invalid.

@@ -10,6 +10,7 @@
 #include "record/filter.h"
 #include "record/filter_graph.h"
 #include "record/filter_lookups.h"
+#include "record/filter_restriction.h"
 #include "record/filter_tokenizer.h"
 #include "record/protocol_names.h"
 #include "record/timestamp.h"
@@ -50,7 +51,7 @@ class FilterParser : FilterTokenizer {
         end_time_(find_end_time_term(schema)),
         graph_(graph),
         now_unix_ms_(now_unix_ms) {
-    check_filter_size(text, text.contains("@'") ? kMaxExpandedFilterBytes : kMaxFilterBytes);
+    check_filter_size(text, text.starts_with('@') || text.contains("@'") ? kMaxExpandedFilterBytes : kMaxFilterBytes);
     if (end_time_) schema_.columns.push_back(get_term_column(schema, *end_time_));
   }
 
@@ -59,15 +60,32 @@ class FilterParser : FilterTokenizer {
 
   FilterNodeIndex parse_expression() {
     return parse_with_position([&] {
-      if (token_.kind == TokenKind::kEnd) return graph_.add_and({});
-      const FilterNodeIndex node = parse_disjunction(0);
+      std::vector<FilterNodeIndex> conditions;
+      while (conditions.size() < kMaxFilterRestrictionCount && is_at_restriction())
+        conditions.push_back(parse_restriction());
+      if (token_.kind != TokenKind::kEnd) conditions.push_back(parse_disjunction(0));
       check_token(token_.kind == TokenKind::kEnd, "\"and\", \"or\" or the end");
-      return node;
+      return graph_.add_and(conditions);
     });
   }
 
  private:
   bool is_end_time(size_t column) const { return end_time_ && column + 1 == schema_.columns.size(); }
+
+  bool is_at_restriction() const {
+    return token_.kind == TokenKind::kSymbol && token_.text == "@" && offset_ < text_.size() &&
+           is_digit(text_[offset_]);
+  }
+
+  // What restrict_filter writes.
+  FilterNodeIndex parse_restriction() {
+    expect_token("@");
+    const size_t column = try_parse_number<size_t>(token_.text).value_or(SIZE_MAX);
+    check_token(column < schema_.columns.size() && schema_.columns[column].type.get_word_count() == 1,
+                "the index of a one-word column");
+    read_token();
+    return add_ranges(column, parse_restriction_ranges(parse_literal().text));
+  }
 
   FilterNodeIndex parse_disjunction(size_t depth) {
     std::vector<FilterNodeIndex> alternatives;

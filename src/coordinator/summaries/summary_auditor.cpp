@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <thread>
 
 #include "coordinator/storage_service.h"
 #include "coordinator/summaries/summary_index.h"
+#include "record/filter_restriction.h"
 #include "record/value.h"
 #include "storage/block_packer.h"
 
@@ -22,12 +24,6 @@ constexpr int kRetentionSeconds = 60;
 
 std::string quote_column(const Column& column) {
   return '"' + boost::replace_all_copy(column.name, "\"", "\"\"") + '"';
-}
-
-void restrict_job(Json& job, const std::string& condition) {
-  const Json where = job.value("where", Json());
-  job["where"] =
-      where.is_null() || where == "" ? condition : format_text("({}) and {}", where.get<std::string>(), condition);
 }
 
 // Returns nullopt if the job's result is not in its report.
@@ -47,15 +43,18 @@ std::optional<BatchRequest> build_audit(BatchService& batches, const SummarySet&
                    {"deadline_seconds", nullptr}});
   const Schema& schema = table.get_planning_inputs().value().datasets.at(set.dataset).schema;
   const WordBounds times = get_time_bounds({set.extent.front().days.first, set.extent.back().days.last});
-  for (size_t column = 0; column < schema.columns.size(); ++column) {
-    if (schema.get_first_word(column) != find_time_word(schema)) continue;
-    restrict_job(kept_job, format_text("{} between {} and {}", quote_column(schema.columns[column]),
-                                       decode_i64(times.minimum), decode_i64(times.maximum)));
-  }
+  const auto restrict_times = [&](const std::string& where) {
+    const auto column = std::ranges::find(schema.columns, ColumnType{TypeKind::kTimestamp}, &Column::type);
+    return column == schema.columns.end() ? where
+                                          : restrict_filter(where, column - schema.columns.begin(), {&times, 1});
+  };
+  const std::string where = kept_job["where"].is_null() ? "" : boost::trim_copy(kept_job["where"].get<std::string>());
+  kept_job["where"] = restrict_times(where);
   // This condition selects every record, but no summary has its filter.
+  const std::string condition = format_text("{0} <= {0}", quote_column(schema.columns[0]));
   Json scanned_job = kept_job;
   scanned_job["name"] = "scanned";
-  restrict_job(scanned_job, format_text("{0} <= {0}", quote_column(schema.columns[0])));
+  scanned_job["where"] = restrict_times(where.empty() ? condition : format_text("({}) and {}", where, condition));
   manifest["jobs"] = {kept_job, scanned_job};
   const std::string id = kBatchIdPrefix + generate_random_id();
   return BatchRequest{.id = id,

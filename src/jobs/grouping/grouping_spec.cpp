@@ -4,6 +4,7 @@
 #include "jobs/word_bounds.h"
 #include "planning/job_kind.h"
 #include "planning/row_formatter.h"
+#include "record/filter_restriction.h"
 
 namespace tercet {
 namespace {
@@ -199,13 +200,9 @@ class GroupedJobParser {
     spec_.bin_count = (to - from) / bin.bin_milliseconds;
     check_input(spec_.bin_count <= kMaxBinCount, "{} bins exceed the limit of {}", spec_.bin_count, kMaxBinCount);
     parsed_.item_terms = {bin};
-    select_times(bin.column_index, from, to);
-  }
-
-  void select_times(size_t column, Word from, Word to) {
-    std::string& where = parsed_.source.where;
-    where = format_text("{0}{1} >= '{2}' and {1} < '{3}'", where.empty() ? "" : '(' + where + ") and ",
-                        schema_.columns[column].name, format_time(from), format_time(to));
+    parsed_.first_bin_time = from;
+    parsed_.source.where =
+        restrict_filter(parsed_.source.where, bin.column_index, std::array{WordBounds{from, to - 1}});
   }
 
   const JobSpec& job_;
@@ -237,9 +234,12 @@ GroupedJob parse_grouped_job(const JobSpec& job, const DatasetProfile& dataset) 
 }
 
 JobInput describe_grouped_input(const JobSpec& job, const DatasetProfile& dataset) {
-  const RecordMapping source = parse_grouped_job(job, dataset).source;
+  const GroupedJob parsed = parse_grouped_job(job, dataset);
+  const RecordMapping& source = parsed.source;
   JobInput input{.where = source.where, .words = source.terms.list_source_words(dataset.schema, source.key_words)};
   for (const Limb& limb : source.limbs) input.words.push_back(limb.source_word);
+  if (parsed.spec.bin_count > 0)
+    input.counted_bins = {parsed.first_bin_time, parsed.item_terms.front().bin_milliseconds};
   return input;
 }
 

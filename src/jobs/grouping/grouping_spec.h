@@ -79,6 +79,7 @@ struct GroupedJob {
   std::vector<ColumnTerm> group_terms;
   std::vector<ColumnTerm> item_terms;
   size_t prefix_term_count = 0;  // Of `limit_per`.
+  Word first_bin_time = 0;       // Of `sum_per`.
   Schema output_schema;
   bool has_parts = false;
 };

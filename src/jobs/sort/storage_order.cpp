@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "record/filter_graph.h"
+#include "record/filter_restriction.h"
 #include "record/value.h"
 #include "sort/splitters.h"
 #include "storage/block_packer.h"
@@ -13,30 +13,10 @@ namespace {
 constexpr Word kEndOfTime = ~Word{0};
 
 // Restricts `where` to the times in [first_time, end_time). 0 and kEndOfTime are no bounds.
-std::string restrict_filter(const Schema& schema, const SortSpec& spec, const std::string& where, Word first_time,
-                            Word end_time) {
-  std::string text = where.empty() ? "" : format_text("({})", where);
-  const auto add_condition = [&](std::string_view comparison, Word time) {
-    text += format_text("{}\"{}\" {} {}", text.empty() ? "" : " and ",
-                        schema.columns[spec.terms.computed_terms[0].column_index].name, comparison, decode_i64(time));
-  };
-  if (first_time != 0) add_condition(">=", first_time);
-  if (end_time != kEndOfTime) add_condition("<", end_time);
-  return first_time == 0 && end_time == kEndOfTime ? where : text;
-}
-
-// A filter at the limit of its length or nesting cannot take the conditions on the time.
-bool can_restrict_filters(const SortSpec& spec, const Schema& schema) {
-  try {
-    for (const SortOutput& output : spec.outputs) {
-      FilterGraph graph;
-      parse_filter(schema, restrict_filter(schema, spec, output.where, encode_i64(0), encode_i64(1)), graph);
-    }
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kInvalidInput) throw;
-    return false;
-  }
-  return true;
+std::string restrict_times(const SortSpec& spec, const std::string& where, Word first_time, Word end_time) {
+  if (first_time == 0 && end_time == kEndOfTime) return where;
+  const WordBounds times{first_time, end_time == kEndOfTime ? kEndOfTime : end_time - 1};
+  return restrict_filter(where, spec.terms.computed_terms[0].column_index, {&times, first_time < end_time ? 1U : 0U});
 }
 
 bool is_partitioned_by_time(const SortSpec& spec, const Schema& schema) {
@@ -50,8 +30,7 @@ bool is_partitioned_by_time(const SortSpec& spec, const Schema& schema) {
 size_t count_ordered_words(const SortSpec& spec, const DatasetProfile& dataset) {
   if (dataset.ordered_record_count == 0 || dataset.sort_key_words.empty()) return 0;
   const Schema& schema = dataset.schema;
-  if (!spec.partition_words.empty() && !(is_partitioned_by_time(spec, schema) && can_restrict_filters(spec, schema)))
-    return 0;
+  if (!spec.partition_words.empty() && !is_partitioned_by_time(spec, schema)) return 0;
   std::vector<uint32_t> order_words = list_order_words(dataset.sort_key_words, schema.get_word_count());
   // A window needs a frequent record with both signs.
   std::erase(order_words, schema.get_sign_word());
@@ -60,7 +39,7 @@ size_t count_ordered_words(const SortSpec& spec, const DatasetProfile& dataset) 
 }
 
 StorageOrder::StorageOrder(const RoutedSort& sort, const DatasetProfile& dataset)
-    : sort_(sort), schema_(dataset.schema), key_word_count_(count_ordered_words(sort.spec, dataset)) {
+    : sort_(sort), key_word_count_(count_ordered_words(sort.spec, dataset)) {
   const RowLayout layout(sort.spec.list_routing_bounds());
   const RangeCounts& counts = sort.shape.counts;
   stride_ = layout.get_stride();
@@ -136,7 +115,7 @@ std::vector<WindowSection> StorageOrder::list_sections(KeyWindow window) const {
     section.first_counted_key = range.first;
     section.end_counted_key = range.last;
     for (SortOutput& output : section.spec.outputs)
-      output.where = restrict_filter(schema_, sort.spec, output.where, first_time, end_time);
+      output.where = restrict_times(sort.spec, output.where, first_time, end_time);
   };
   if (!has_time_bin) {
     add_section(0, kEndOfTime, {first.key, last.key});

@@ -43,7 +43,6 @@ class StorageOrder {
   RoutedSort select_window(KeyWindow window) const;
 
   const RoutedSort& sort_;
-  const Schema& schema_;
   size_t key_word_count_;
   size_t stride_;
   Array<Word> splitters_;
