@@ -1,5 +1,4 @@
 // The rounds of incremental ranks and percentiles. journal/incremental-percentiles.md explains them.
-#include <boost/algorithm/string/trim.hpp>
 #include <ranges>
 
 #include "base/hash.h"
@@ -7,6 +6,7 @@
 #include "jobs/quantiles/kept_series.h"
 #include "jobs/quantiles/order_execution.h"
 #include "planning/summary_planner.h"
+#include "record/filter_restriction.h"
 #include "record/value.h"
 #include "sort/external_sorter.h"
 
@@ -52,7 +52,7 @@ class IncrementalOrderExecution : private OrderExecution {
   void run_passes() {
     const std::vector<bool> is_sampled = adopt_kept_layouts();
     choose_layouts(is_sampled);
-    if (!run_pass({std::from_range, std::views::iota(0U, static_cast<uint32_t>(series_.size()))})) return;
+    run_pass({std::from_range, std::views::iota(0U, static_cast<uint32_t>(series_.size()))});
 
     std::map<uint32_t, std::pair<BucketLayout, std::vector<uint32_t>>> misses;
     std::vector<bool> is_outdated(series_.size());
@@ -72,8 +72,11 @@ class IncrementalOrderExecution : private OrderExecution {
       series_[index].method == kHours ? select_hours(index, miss.second)
                                       : spool_buckets(index, miss.first, miss.second);
     }
-    if (!run_pass({std::from_range, misses | std::views::keys})) return;
-    for (const uint32_t index : misses | std::views::keys) finish_series(index);
+    run_pass({std::from_range, misses | std::views::keys});
+    for (const uint32_t index : misses | std::views::keys) {
+      find_candidate_buckets(index);  // The new layout can have other buckets of one value, which no task reports.
+      finish_series(index);
+    }
   }
 
  private:
@@ -137,18 +140,14 @@ class IncrementalOrderExecution : private OrderExecution {
   void select_hours(uint32_t index, std::span<const uint32_t> buckets) {
     SeriesState& state = states_[index];
     const std::vector<Word> hours = std::exchange(state.layout, {}).boundaries;
-    const auto format_bound = [&](std::string_view comparison, Word time) {
-      return format_text("\"{}\" {} '{}'", plan_.schema.columns[series_[index].jobs[0].column].name, comparison,
-                         format_json_value(series_[index].type, {&time, 1}).get<std::string>());
-    };
-    std::string hour_filter;
-    std::string day_filter;  // A slice consists of whole days.
-    const auto add_range = [&](std::string& filter, uint32_t bucket, Word milliseconds) {
+    std::vector<WordBounds> hour_ranges;
+    std::vector<WordBounds> day_ranges;  // A slice consists of whole days.
+    const auto add_range = [&](std::vector<WordBounds>& ranges, uint32_t bucket, Word milliseconds) {
       const Word last_time = hours.at(bucket) - 1;
       const Word first_time = last_time - (last_time - encode_i64(0) % milliseconds) % milliseconds;
-      filter += filter.empty() ? "" : " or ";
-      if (bucket > 0) filter += format_bound(">=", first_time) + " and ";
-      filter += format_bound("<=", first_time + milliseconds - 1);
+      const WordBounds range{bucket > 0 ? first_time : 0, first_time + milliseconds - 1};
+      if (ranges.empty() || ranges.back().maximum + 1 < range.minimum) ranges.push_back(range);
+      ranges.back().maximum = range.maximum;
     };
     state.spooled_share = 0;
     for (uint32_t bucket = 0; bucket <= hours.size(); ++bucket) {
@@ -162,13 +161,14 @@ class IncrementalOrderExecution : private OrderExecution {
       }
       if (!is_selected) continue;
       state.spooled_share += static_cast<double>(row_count) / plan_.record_count;
-      add_range(hour_filter, bucket, kHourMilliseconds);
-      add_range(day_filter, bucket, 24 * kHourMilliseconds);
+      add_range(hour_ranges, bucket, kHourMilliseconds);
+      add_range(day_ranges, bucket, 24 * kHourMilliseconds);
     }
     PlannedSeries& series = series_[index];
-    const std::string suffix = boost::trim_copy(series.where).empty() ? "" : format_text(" and ({})", series.where);
-    series.where = format_text("({}){}", hour_filter, suffix);
-    passes_[index].restricted_job.emplace(*series.incremental_job).where = format_text("({}){}", day_filter, suffix);
+    const size_t column = series.jobs[0].column;
+    passes_[index].restricted_job.emplace(*series.incremental_job).where =
+        restrict_filter(series.where, column, day_ranges);
+    series.where = restrict_filter(series.where, column, hour_ranges);
   }
 
   uint32_t count_runs(double row_count) const {
@@ -214,17 +214,20 @@ class IncrementalOrderExecution : private OrderExecution {
     return row_count;
   }
 
-  // Counts the series `indexes`, and selects within their spooled buckets. Returns false if their jobs have ended.
-  bool run_pass(std::vector<uint32_t> indexes) {
+  // Counts the series `indexes`, and selects within their spooled buckets. A series whose jobs have ended is left
+  // without counts.
+  void run_pass(std::vector<uint32_t> indexes) {
     std::erase_if(indexes, [&](uint32_t index) { return states_[index].layout.is_spooled.empty(); });
     for (bool is_repetition = false; !indexes.empty(); is_repetition = true) {
       const SummaryRound round = plan_summaries(indexes);
       const std::optional<std::vector<Bytes>> reports =
           context_.wait_for_round(start_round(indexes, round, is_repetition));
-      if (!reports) return false;
+      if (!reports) {
+        for (const uint32_t index : indexes) states_[index].counts.clear();
+        return;
+      }
       indexes = merge_kept_reports(indexes, round, *reports);
     }
-    return true;
   }
 
   SummaryRound plan_summaries(std::span<const uint32_t> indexes) {

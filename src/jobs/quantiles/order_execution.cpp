@@ -141,8 +141,9 @@ std::optional<std::vector<Bytes>> OrderExecution::run_round(std::string name, co
   for (size_t index = 0; index < states_.size(); ++index) {
     const PlannedSeries& series = plan_.series[index];
     const uint32_t count = is_sample ? 1 : states_[index].layout.is_spooled.size();
-    parameters.series.push_back(
-        {get_first_partition(index), count, series.bounds, series.percentiles, states_[index].counts});
+    // A sample has its own counts, also after a pass over the records.
+    parameters.series.push_back({get_first_partition(index), count, series.bounds, series.percentiles,
+                                 is_sample ? std::vector<BucketCount>() : states_[index].counts});
     if (is_sample) parameters.policies.push_back(series.policy);
     bucket_count += count;
   }
@@ -312,7 +313,7 @@ Json OrderExecution::format_ranks(const OrderJob& job, const SeriesState& state)
 void OrderExecution::finish_jobs(size_t series_index) {
   const PlannedSeries& series = plan_.series[series_index];
   const SeriesState& state = states_[series_index];
-  if (state.counts.empty()) return;  // Its jobs ended in the sample round.
+  if (state.counts.empty()) return;  // Its jobs have ended.
   const int64_t count = sum_net_counts(state.counts);
   for (const OrderJob& job : series.jobs) {
     context_.record_selected_count(job.index, count);

@@ -357,7 +357,8 @@ class OrderPlanner {
           .max_bucket_count = static_cast<uint32_t>(bucket_count),
           .max_spooled_count = static_cast<uint32_t>(std::max(1.0, std::min(spooled_count, bucket_count / 4))),
           .min_spooled_size = static_cast<uint64_t>(bucket_record_count * plan.sample_size / dataset_.record_count) + 1,
-          .spools_every_bucket = series.method == kRoute};
+          .spools_every_bucket = series.method == kRoute,
+          .is_kept = series.incremental_job != nullptr};
     }
     plan.series = std::move(group);
     std::ranges::sort(jobs);
