@@ -68,6 +68,9 @@ void add_input_options(CLI::App& command, InputArguments& arguments) {
   command.add_flag("--decimal-comma", values.has_decimal_comma, "Numbers are written as 1,5");
   command.add_flag("--apply-sampling-rate,!--no-sampling-rate", input.applies_sampling_rate,
                    "Whether to multiply counters by the sampling rate field; by default, only in a collector's file");
+  add_list(command, "--scale-column", input.scaled_columns, "NAME,...", "The sampling rate applies to these columns");
+  add_list(command, "--no-scale-column", input.unscaled_columns, "NAME,...",
+           "The sampling rate does not apply to these columns");
   command.add_flag("--clamp-duration", input.clamps_duration,
                    "Store a flow of more than 49.7 days with duration_ms = 4294967295");
   add_list(command, "--store-type", input.stored_row_types, "NAME,...",

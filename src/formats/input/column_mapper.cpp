@@ -60,8 +60,6 @@ class ColumnMapper final : public RecordMapper {
         column_fields_.push_back({column.name, *field_index});
         source.name = table.field_names[*source.field_index];
         if (source.is_duration && options.clamps_duration) source.type.kind = TypeKind::kU64;
-        source.is_counter =
-            column.type.kind <= TypeKind::kF64 && (is_counter_name(column.name) || is_counter_name(source.name));
         table.has_label_in_first_field |= field_index == 0 && column.type.kind == TypeKind::kString;
       } else if (!source.constant.empty()) {
         source.name = "the default";
@@ -108,7 +106,7 @@ class ColumnMapper final : public RecordMapper {
       }
     }
     map_signs(batch, begin, block.get_mutable_words(sign_word_) + block.get_row_count(), failure);
-    if (!rates_.empty()) scale_counters(context, begin, block, failure);
+    if (sampling_.is_active()) scale_counters(context, begin, block, failure);
     if (const Source* source = failure.source) {
       const std::string_view text = batch.get_texts(*source->field_index)[failure.row];
       reject_field(batch, failure.row, source->name, text, explain_failure(failure, text));
@@ -117,6 +115,7 @@ class ColumnMapper final : public RecordMapper {
   }
 
   void finish_file() override {
+    sampling_.finish_file(description);
     if (has_dropped_zero_)
       description.notes.insert("numbers such as 007 lost their leading zeros; a string column keeps them");
   }
@@ -130,7 +129,6 @@ class ColumnMapper final : public RecordMapper {
     std::string name;
     bool is_protocol = false;
     bool is_duration = false;  // The u32 column of `flow`.
-    bool is_counter = false;
   };
 
   struct Failure {
@@ -176,16 +174,22 @@ class ColumnMapper final : public RecordMapper {
   void select_sampling_rate(Table& table, const Schema& schema) {
     CounterOrigin origin;
     for (size_t index = 0; index < sources_.size(); ++index) {
-      if (sources_[index].is_counter) origin.column_names.push_back(schema.columns[index].name);
+      const Source& source = sources_[index];
+      if (!source.field_index) continue;
+      origin.columns.push_back({.name = schema.columns[index].name,
+                                .field_name = source.name,
+                                .kind = source.type.kind,
+                                .word_index = source.first_word,
+                                .optional_field_index = source.constant.empty() ? std::nullopt : source.field_index});
     }
     if (is_pmacct_aggregate(table.field_names)) {
       origin.unapplied_rate_name = "sampling_rate";
       const auto index = table.find_field(origin.unapplied_rate_name);
       origin.may_be_output = index && table.is_field_selected[*index];
     }
-    sampling_ = select_sampling_rule(table, origin, options_, description);
-    for (const size_t index : sampling_.field_indexes)
-      rates_.push_back({.field_index = index, .name = table.field_names[index]});
+    sampling_ = SamplingRule(table, origin, options_, description);
+    for (const size_t index : sampling_.list_field_indexes())
+      sampling_sources_[index] = {.field_index = index, .name = table.field_names[index]};
   }
 
   void select_sign(Table& table, const Schema& schema) {
@@ -267,23 +271,18 @@ class ColumnMapper final : public RecordMapper {
   }
 
   void scale_counters(MappingContext& context, size_t begin, Block& block, Failure& failure) const {
-    std::vector<bool> is_scaled(failure.row - begin);
-    for (const Source& rate_source : rates_) {
-      const auto texts = context.chunk.batch.get_texts(*rate_source.field_index).subspan(begin);
-      size_t index = 0;
-      try {
-        for (; begin + index < failure.row; ++index) {
-          const Word rate = is_scaled[index] ? 1 : sampling_.parse_rate(texts[index], context.parser);
-          if (rate == 1) continue;
-          is_scaled[index] = true;
-          for (const Source& source : sources_) {
-            Word& word = block.get_mutable_words(source.first_word)[block.get_row_count() + index];
-            if (source.is_counter) word = scale_counter(source.type.kind, word, rate);
-          }
-        }
-      } catch (const Error& error) {
-        failure = {begin + index, &rate_source, error.what()};
+    std::vector<std::span<const std::string_view>> texts(sampling_sources_.rbegin()->first + 1);
+    for (const auto& [index, source] : sampling_sources_) texts[index] = context.chunk.batch.get_texts(index);
+    Word* const words = block.get_mutable_words(0) + block.get_row_count();
+    size_t row = begin;
+    size_t field_index = 0;
+    try {
+      for (; row < failure.row; ++row) {
+        const SamplingRate rate = sampling_.read_rate(texts, row, context.parser, field_index);
+        sampling_.scale_row(rate, texts, row, words + (row - begin), block.get_stride());
       }
+    } catch (const Error& error) {
+      failure = {row, &sampling_sources_.at(field_index), error.what()};
     }
   }
 
@@ -328,7 +327,7 @@ class ColumnMapper final : public RecordMapper {
   std::vector<ColumnField> column_fields_;
   std::optional<Source> sign_;
   SamplingRule sampling_;
-  std::vector<Source> rates_;  // The fields of sampling_.
+  std::map<size_t, Source> sampling_sources_;  // The fields of sampling_, by index.
   std::atomic<bool> has_dropped_zero_ = false;
 };
 

@@ -151,8 +151,8 @@ class FlowBinder {
     list = select_column_fields(column.name, uses_own_name ? column.name : default_list, flow_column.is_required);
     const TypeKind flow_kind = flow_schema_.columns[flow_index].type.kind;
     if (column.type.kind == flow_kind || (column.type.is_unsigned() && column.type.kind > flow_kind)) {
-      for (const uint32_t word : flow_schema_.list_words(flow_index))
-        binding_.copied_words.emplace_back(first_word++, word);
+      for (const auto [offset, word] : std::views::enumerate(flow_schema_.list_words(flow_index)))
+        binding_.copied_words.emplace_back(first_word + offset, word);
     } else {
       binding_.extra_columns.push_back({.type = column.type,
                                         .first_word = first_word,
@@ -169,7 +169,14 @@ class FlowBinder {
       } else if (contains_field(format_.required_keys, name)) {
         add_checked_key(column, list, KeyKind::kRequired);
       }
-      if (&list == &fields_.packets || &list == &fields_.bytes) counter_names_.push_back(column.name);
+    }
+    const bool is_counter = &list == &fields_.packets || &list == &fields_.bytes;
+    has_counter_field_ |= is_counter && !list.empty();
+    if (!list.empty() || (&list == &fields_.packets && format_.default_packet_count > 0)) {
+      sampled_columns_.push_back({.name = column.name,
+                                  .kind = column.type.kind,
+                                  .word_index = first_word,
+                                  .role = is_counter ? ColumnRole::kCounter : ColumnRole::kAttribute});
     }
     if (&list == &fields_.duration && column.type.kind == kU32) binding_.max_duration = UINT32_MAX;
     // The collector's units and notations apply only to its own fields.
@@ -213,8 +220,19 @@ class FlowBinder {
          .conversion = list.empty() ? Conversion::kNone : choose_conversion(table_.field_names[list[0][0]], column)});
     if (!list.empty() && binding_.extra_columns.back().conversion == Conversion::kNone)
       binding_.unconverted_columns.push_back({column.name, list[0][0]});
-    if (binding_.extra_columns.back().conversion == Conversion::kCounter) counter_names_.push_back(column.name);
+    if (!list.empty()) add_sampled_column(column, binding_.extra_columns.back(), has_default);
     return describe_fields(list);
+  }
+
+  void add_sampled_column(const Column& column, const ExtraColumn& extra_column, bool has_default) {
+    const size_t field_index = extra_column.fields[0][0];
+    const bool is_counter = extra_column.conversion == Conversion::kCounter;
+    has_counter_field_ |= is_counter;
+    SampledColumn& sampled_column = sampled_columns_.emplace_back(column.name, table_.field_names[field_index],
+                                                                  column.type.kind, extra_column.first_word);
+    if (extra_column.conversion != Conversion::kNone)
+      sampled_column.role = is_counter ? ColumnRole::kCounter : ColumnRole::kAttribute;
+    if (has_default) sampled_column.optional_field_index = field_index;
   }
 
   Conversion choose_conversion(std::string_view field_name, const Column& column) const {
@@ -248,10 +266,10 @@ class FlowBinder {
     for (const ExtraColumn& column : binding_.extra_columns) {
       if (has_output_fields && column.conversion == Conversion::kTime) binding_.output_time.append_range(column.fields);
     }
-    const CounterOrigin origin{.column_names = counter_names_,
+    const CounterOrigin origin{.columns = sampled_columns_,
                                .unapplied_rate_name = format_.sampling_rate,
                                .may_be_output = has_output_fields && binding_.output_time.empty()};
-    binding_.sampling = select_sampling_rule(table_, origin, options_, binding_.description);
+    binding_.sampling = SamplingRule(table_, origin, options_, binding_.description);
   }
 
   // Selects the fields that no column stores, but on which a conversion depends.
@@ -262,7 +280,7 @@ class FlowBinder {
     const bool has_addresses = !fields_.src_addr.empty() || !fields_.dst_addr.empty();
     const bool has_ports = !fields_.src_port.empty() || !fields_.dst_port.empty();
     const auto is_constant = [&](const char* name) { return options_.constants.contains(name); };
-    binding_.selects_flows = !counter_names_.empty() || has_addresses;
+    binding_.selects_flows = has_counter_field_ || has_addresses;
     select_if(!fields_.end_time.empty() && !is_constant("start_time"), fields_.start_time, format_.start_time);
     select_if((has_ports || binding_.selects_flows) && !is_constant("protocol"), fields_.protocol, format_.protocol);
     select_if(has_ports && format_.port_layout != PortLayout::kNetFlow && !is_constant("src_port"), fields_.src_port,
@@ -270,7 +288,7 @@ class FlowBinder {
     select_if(has_ports, fields_.icmp_type, format_.icmp_type);
     select_if(has_ports, fields_.icmp_code, format_.icmp_code);
     select_if(has_addresses, fields_.ethernet_type, format_.ethernet_type);
-    select_if(!binding_.sampling.field_indexes.empty(), fields_.export_protocol, format_.export_protocol);
+    select_if(binding_.sampling.is_active(), fields_.export_protocol, format_.export_protocol);
     select_if(!fields_.duration.empty(), fields_.packet_rate, format_.packet_rate);
     select_if(!fields_.packet_rate.empty(), fields_.packets, format_.packets);
     select_if(binding_.selects_flows, fields_.event_type, format_.event_type);
@@ -296,7 +314,8 @@ class FlowBinder {
   const InputOptions& options_;
   const std::vector<std::string> known_names_ = table_.list_known_names();  // Before any is selected.
   const Schema& flow_schema_ = get_flow_schema();
-  std::vector<std::string> counter_names_;  // Of the columns that the sampling rate applies to.
+  std::vector<SampledColumn> sampled_columns_;
+  bool has_counter_field_ = false;  // A column reads the collector's packets or bytes.
   FlowBinding binding_;
   FlowFormat& format_ = binding_.format;
   FlowFields& fields_ = binding_.fields;

@@ -137,6 +137,7 @@ constexpr auto kFlowFormats = std::to_array<FlowFormat>({
                       "orig_pkts|orig_ip_bytes|resp_pkts|resp_ip_bytes|tunnel_parents|vlan|inner_vlan|orig_l2_addr|"
                       "resp_l2_addr|community_id|speculative_service|failed_service",
      .port_layout = PortLayout::kZeek,
+     .has_paired_byte_counts = true,
      .has_close_line = true},
     {.name = "AWS VPC Flow Logs",  // And Transit Gateway Flow Logs.
      .signature = "srcaddr|pkt-srcaddr dstaddr|pkt-dstaddr start "

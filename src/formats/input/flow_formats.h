@@ -69,6 +69,7 @@ struct FlowFormat {
   PortLayout port_layout = PortLayout::kNetFlow;
   FlagNotation flag_notation = FlagNotation::kDecimalOrLetters;
   uint64_t default_packet_count = 0;
+  bool has_paired_byte_counts = false;  // A file has the second field of bytes in all records or in none.
   bool has_local_times = false;
   bool has_utc_times = false;         // Although they are written without an offset.
   bool has_dotted_icmp_port = false;  // dst_port is written as TYPE.CODE.

@@ -45,6 +45,8 @@ struct RowStatistics {
   bool has_unknown_protocol = false;
   bool has_missing_counter = false;
   bool has_fallback_event = false;
+  bool has_reverse_bytes = false;    // In some record.
+  bool lacks_reverse_bytes = false;  // In some record.
 
   void merge_statistics(const RowStatistics& other) {
     totals += other.totals;
@@ -52,6 +54,8 @@ struct RowStatistics {
     has_unknown_protocol |= other.has_unknown_protocol;
     has_missing_counter |= other.has_missing_counter;
     has_fallback_event |= other.has_fallback_event;
+    has_reverse_bytes |= other.has_reverse_bytes;
+    lacks_reverse_bytes |= other.lacks_reverse_bytes;
   }
 };
 
@@ -134,6 +138,8 @@ class FlowMapper final : public RecordMapper {
                 format_.flow_event_type, format_.fallback_event_type);
     auto& notes = description.notes;
     absent_keys_.finish_file(notes);
+    binding_.sampling.finish_file(description);
+    if (format_.has_paired_byte_counts && statistics_.lacks_reverse_bytes) check_reverse_bytes();
     // nfdump -q omits both the header and the trailer.
     if (format_.has_summary_trailer && has_header_line_ && !trailer_.has_summary()) {
       check_input(options_.allows_truncation,
@@ -153,6 +159,19 @@ class FlowMapper final : public RecordMapper {
   }
 
  private:
+  // For a file in which a record lacks the second field of bytes.
+  void check_reverse_bytes() {
+    const std::vector<std::string> names = split_names(format_.bytes, '+');
+    if (fields_.bytes.empty() || options_.field_names.contains("bytes") ||
+        match_field_name(names, field_names_[fields_.bytes[0][0]]).empty())
+      return;
+    check_input(!statistics_.has_reverse_bytes,
+                "some rows of this {0} have {1} but no {2}; repair them, or pass --map bytes={1} to store that "
+                "direction of all rows",
+                format_.name, names[0], names[1]);
+    description.notes.insert(format_text("a {} has no {}, so bytes counts only {}", format_.name, names[1], names[0]));
+  }
+
   void select_connection_field(Table& table) {
     if (format_.connection_id.empty() || row_types_.find_requested_action(format_.flow_row_type)) return;
     connection_field_ = table.find_field(format_.connection_id);
@@ -286,10 +305,8 @@ class FlowMapper final : public RecordMapper {
     const auto packets = reader.read_counter(fields_.packets);
     record[kPacketCount] = packets ? packets->total : format_.default_packet_count;
     record[kByteCount] = bytes->total;
-    if (const Word rate = reader.read_sampling_rate(); rate > 1) {
-      for (const FlowWord word : {kPacketCount, kByteCount}) record[word] = scale_counter(kU64, record[word], rate);
-    }
     reader.has_missing_counter |= !packets && !fields_.packets.empty();
+    (bytes->has_reverse ? statistics.has_reverse_bytes : statistics.lacks_reverse_bytes) = true;
     ++statistics.totals.record_count;
     statistics.totals.byte_count += bytes->total;
     statistics.totals.reverse_byte_count += bytes->reverse;
@@ -307,6 +324,7 @@ class FlowMapper final : public RecordMapper {
       }
       read_extra_column(reader, record, column, parser, words + column.first_word * stride, stride);
     }
+    reader.apply_sampling_rate(words, stride);
     words[sign_word_ * stride] =
         binding_.sign_field ? parse_sign(reader.read_field(*binding_.sign_field), options_) : default_sign_;
     block.set_row_count(block.get_row_count() + 1);
@@ -339,10 +357,8 @@ class FlowMapper final : public RecordMapper {
         return cast_number(reader.read_protocol(column.fields, record[kDstAddr] != 0));
       case Conversion::kTcpFlags:
         return cast_number(reader.read_tcp_flags(column.fields));
-      case Conversion::kCounter: {
-        const Word sampling_rate = reader.read_sampling_rate();
-        return cast_number(scale_counter(kU64, reader.read_total(column.fields), sampling_rate));
-      }
+      case Conversion::kCounter:
+        return cast_number(reader.read_total(column.fields));
       case Conversion::kNone:
         break;
     }

@@ -41,6 +41,7 @@ class FlowRowReader {
   struct Counter {
     Word total = 0;
     Word reverse = 0;  // Included in total.
+    bool has_reverse = false;
   };
 
   static bool is_unset(std::string_view text) { return text.empty() || text == "-" || is_null(text); }
@@ -63,7 +64,7 @@ class FlowRowReader {
       const auto reverse = indexes.size() > 1 ? read_count(indexes[1]) : std::nullopt;
       const auto forward = read_count(indexes[0]);
       if (!forward && !reverse) continue;
-      counter = {.reverse = reverse.value_or(0)};
+      counter = {.reverse = reverse.value_or(0), .has_reverse = reverse.has_value()};
       check_input(!__builtin_add_overflow(forward.value_or(0), counter->reverse, &counter->total),
                   "the sum of both directions exceeds 2^64 - 1");
       if (forward) return counter;
@@ -76,20 +77,23 @@ class FlowRowReader {
     return read_counter(list).value_or(Counter{default_total}).total;
   }
 
-  Word read_sampling_rate() {
+  // Multiplies the counters of the row's record, which is at `words`, by its sampling rate.
+  void apply_sampling_rate(Word* words, size_t stride) {
     constexpr Word kNetFlow5RateMask = 0x3FFF;
+    const SamplingRule& rule = binding_.sampling;
+    SamplingRate rate = rule.read_rate(texts_, row, parser_, field_index);
+    if (!rate.is_sampled()) return;
+    const size_t rate_field_index = field_index;
     const bool has_output_time = !binding_.output_time.empty() &&
                                  parse_iso_time(read_text(binding_.output_time)).value_or(ParsedTime{}).has_offset;
-    Word rate = 1;
-    for (const size_t index : binding_.sampling.field_indexes) {
-      if (rate == 1) rate = binding_.sampling.parse_rate(read_untrimmed_field(index), parser_);
-    }
-    check_input(rate == 1 || !has_output_time, "{}", binding_.sampling.refusal);
-    if (rate > kNetFlow5RateMask && rate <= UINT16_MAX) {
+    if (rate.sample_size == 1 && rate.population > kNetFlow5RateMask && rate.population <= UINT16_MAX) {
       const std::string_view protocol = read_text(fields_.export_protocol);
-      if (protocol == "2" || equals_ignoring_case(protocol, "NETFLOW_V5")) rate &= kNetFlow5RateMask;
+      if (protocol == "2" || equals_ignoring_case(protocol, "NETFLOW_V5"))
+        rate.population = std::max<Word>(rate.population & kNetFlow5RateMask, 1);
     }
-    return std::max<Word>(rate, 1);
+    field_index = rate_field_index;
+    check_input(!has_output_time, "{}", rule.get_refusal());
+    rule.scale_row(rate, texts_, row, words, stride);
   }
 
   std::optional<int64_t> read_time(const FieldList& list, int64_t min_time = 0) {

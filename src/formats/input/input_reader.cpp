@@ -435,7 +435,7 @@ InputReport InputReader::read_blocks(size_t thread_count, const BlockConsumer& c
   InputReport& report = state_->report;
   check_input(state_->options.applies_sampling_rate != true || state_->has_sampled_counters || report.record_count == 0,
               "--apply-sampling-rate would change no value, since no file has both a sampling rate and a counter; name "
-              "these fields sampling_rate and bytes or packets, or omit the option");
+              "these fields sampling_rate and bytes or packets, pass --scale-column NAME, or omit the option");
   if (!state_->unstored_keys.empty())
     report.notes.insert(describe_unstored_fields({std::from_range, state_->unstored_keys}));
   if (const auto& paths = state_->input.temporary_paths; !paths.empty())

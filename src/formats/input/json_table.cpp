@@ -68,6 +68,8 @@ struct KeyNode {
   std::optional<size_t> field_index;
   bool is_device = false;
   bool has_selected_members = false;
+  bool is_searched = false;  // Its members are read only for sampling keys.
+  size_t depth = 0;
   // Records mostly repeat their keys in order, so a key is first compared with the one that last followed its
   // predecessor. Unlike a key's position, that still predicts the keys after an optional one.
   KeyNode* next_key = nullptr;
@@ -201,6 +203,8 @@ class JsonTable final : public TextTable {
     } else if (node->is_device) {
       store_text(node->field_index.value(), read_device_text(field.value(), key, line_number, context.batch),
                  line_number, context.batch);
+    } else if (node->is_searched && field.value().type() == ondemand::json_type::object) {
+      read_object(*node, field.value().get_object(), line_number, context);
     } else if (node->field_index) {
       store_text(*node->field_index, read_value_text(field.value(), context.batch.text_storage), line_number,
                  context.batch);
@@ -221,7 +225,15 @@ class JsonTable final : public TextTable {
 
   void store_text(size_t field_index, std::string_view text, uint64_t line_number, FieldBatch& batch) const {
     std::string_view& value = batch.texts[field_index][batch.row_count];
-    check_input(value.data() == nullptr, "line {}: key \"{}\" appears twice", line_number, field_names[field_index]);
+    if (value.data() != nullptr) [[unlikely]] {
+      check_input(sampling_key_suffixes.contains(field_index), "line {}: key \"{}\" appears twice", line_number,
+                  field_names[field_index]);
+      if (is_null(text) || text == "0") return;
+      check_input(is_null(value) || value == "0" || value == text,
+                  "line {}: {} appears twice, with different values; correct the record, or pass --no-sampling-rate to "
+                  "store the values as written",
+                  line_number, field_names[field_index]);
+    }
     value = text;
   }
 
@@ -230,16 +242,28 @@ class JsonTable final : public TextTable {
     std::unique_ptr<KeyNode>& node = parent.members[key];
     if (node) return *node;
     const std::string path = parent.member_prefix + std::string(unescaped_key);
-    node = std::make_unique<KeyNode>(key, find_selected_field(path));
+    node = std::make_unique<KeyNode>(key, parent.is_searched ? std::nullopt : find_selected_field(path));
+    if (!node->field_index) node->field_index = find_sampling_field(path);
     node->is_device = device_field_indexes.contains(node->field_index.value_or(kNotFound));
     node->member_prefix = path + '.';
     for (size_t index = 0; index < field_names.size(); ++index) {
       const std::string_view prefix = std::string_view(field_names[index]).substr(0, node->member_prefix.size());
       node->has_selected_members |= is_field_selected[index] && equals_ignoring_case(prefix, node->member_prefix);
     }
-    if (!node->field_index && !node->has_selected_members && context.unstored_keys.size() < kMaxUnstoredKeyCount)
+    node->depth = parent.depth + 1;
+    if (node->has_selected_members) return *node;
+    node->is_searched = !sampling_key_suffixes.empty() && node->depth < kMaxNestingDepth;
+    if (!node->field_index && !parent.is_searched && context.unstored_keys.size() < kMaxUnstoredKeyCount)
       context.unstored_keys.insert(path);
     return *node;
+  }
+
+  std::optional<size_t> find_sampling_field(std::string_view path) const {
+    const std::string name = normalize_name(path);
+    for (const auto& [index, suffix] : sampling_key_suffixes) {
+      if (name.ends_with(suffix)) return index;
+    }
+    return std::nullopt;
   }
 
   std::optional<size_t> find_selected_field(std::string_view key) const {

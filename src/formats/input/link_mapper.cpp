@@ -120,6 +120,7 @@ class LinkMapper final : public RecordMapper {
   void finish_file() override {
     mapper_->finish_file();
     description.notes.merge(mapper_->description.notes);
+    description.has_sampled_counters = mapper_->description.has_sampled_counters;
     if (has_trimmed_name_) description.notes.insert("spaces around device names were removed");
   }
 

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "formats/input/link_states.h"
 #include "formats/input/row_types.h"
+#include "formats/input/sampling_rate.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -69,6 +70,7 @@ std::unique_ptr<RecordMapper> create_mapper(Table& table, const Schema& schema, 
   for (const std::string& name : options.dropped_fields) {
     check_input(!schema.find_column(name), "--drop {} cannot remove a column of the dataset or of --schema", name);
   }
+  validate_scaled_columns(schema, options);
   const auto device_columns = find_device_columns(schema);
   const auto is_copied = [&](size_t column_index) {
     const std::string& name = schema.columns[column_index].name;

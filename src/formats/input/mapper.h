@@ -15,7 +15,7 @@ struct MappingDescription {
   std::string format_name;
   std::vector<std::pair<std::string, std::string>> column_sources;  // Each column, and where its value comes from.
   std::set<std::string> notes;                                      // Assumptions that the user should know.
-  bool has_sampled_counters = false;  // The first rows have a sampling rate, and a column that it applies to.
+  bool has_sampled_counters = false;  // The file has a sampling rate, and a column that it applies to.
 };
 
 class ConnectionRegistry;

@@ -42,6 +42,8 @@ struct InputOptions {
   bool is_retraction = false;
   // Whether to multiply counters by a sampling rate field. By default, the file's writer decides.
   std::optional<bool> applies_sampling_rate;
+  std::vector<std::string> scaled_columns;     // The rate applies to these columns, whatever their names,
+  std::vector<std::string> unscaled_columns;   // and not to these.
   bool clamps_duration = false;                // Store a duration above 2^32 - 1 ms as that value.
   std::vector<std::string> stored_row_types;   // Zeek logs or firewall events whose rows are flows,
   std::vector<std::string> skipped_row_types;  // and those whose rows are not.

@@ -128,6 +128,8 @@ class Table {
   bool has_header = true;                       // Otherwise the fields are named column1, column2...
   // JSON only. The fields that have a number as a string in one of the first records.
   std::set<std::string, std::less<>> quoted_number_field_names;
+  // JSON only, by field index. The field receives each unselected key, at any level, whose normalized path ends so.
+  std::map<size_t, std::string> sampling_key_suffixes;
   std::set<size_t> device_field_indexes;  // In JSON, their NaN is null, and an object or array is an error.
   std::set<size_t> string_field_indexes;  // The constant fields that are declared as strings.
   std::set<size_t> exact_field_indexes;   // Those of select_exact_field.
