@@ -107,7 +107,7 @@ def test_column_names_decide_what_is_scaled(preview_files):
     assert preview_files(format_csv(row), APPLY)["records"] == [row | dict.fromkeys(counters, 300) | {"sign": 1}]
 
 
-@pytest.mark.parametrize("name", ["volume", "rx", "window_bytes", "bytes_per_port", "hits_per_vlan"])
+@pytest.mark.parametrize("name", ["volume", "rx", "window_bytes", "bytes_per_port", "traffic_vlan10"])
 def test_a_column_of_unknown_role_is_refused_only_in_a_sampled_row(preview_files, name):
     rows = [{"bytes": 7, name: 3, "sampling_rate": rate} for rate in (1, 100)]
     assert list_values(preview_files(format_csv(rows[0]), APPLY), name) == [3]

@@ -101,7 +101,7 @@ SamplingRate compute_rate(const ElementValues& values, size_t index) {
 
 // Rounds to the nearest integer, and a half away from zero.
 template <class Integer>
-Integer multiply_count(Integer count, SamplingRate rate) {
+Integer multiply_count(Integer count, SamplingRate rate, std::string_view column_name) {
   __int128 product = 0;
   bool has_overflow = __builtin_mul_overflow(count, rate.population, &product);
   if (rate.sample_size > 1) {
@@ -109,27 +109,27 @@ Integer multiply_count(Integer count, SamplingRate rate) {
     product = product / rate.sample_size + 2 * remainder / rate.sample_size;
   }
   has_overflow |= __builtin_add_overflow(product, 0, &count);
-  check_input(!has_overflow, "a counter times the sampling rate exceeds {}", +std::numeric_limits<Integer>::max());
+  check_input(!has_overflow, "column \"{}\" times the sampling rate exceeds {}", column_name, +std::numeric_limits<Integer>::max());
   return count;
 }
 
-Word scale_counter(TypeKind kind, Word word, SamplingRate rate) {
-  switch (kind) {
+Word scale_counter(const SampledColumn& column, Word word, SamplingRate rate) {
+  switch (column.kind) {
     case TypeKind::kU8:
-      return multiply_count(static_cast<uint8_t>(word), rate);
+      return multiply_count(static_cast<uint8_t>(word), rate, column.name);
     case TypeKind::kU16:
-      return multiply_count(static_cast<uint16_t>(word), rate);
+      return multiply_count(static_cast<uint16_t>(word), rate, column.name);
     case TypeKind::kU32:
-      return multiply_count(static_cast<uint32_t>(word), rate);
+      return multiply_count(static_cast<uint32_t>(word), rate, column.name);
     case TypeKind::kI32:
-      return encode_i32(multiply_count(decode_i32(word), rate));
+      return encode_i32(multiply_count(decode_i32(word), rate, column.name));
     case TypeKind::kI64:
-      return encode_i64(multiply_count(decode_i64(word), rate));
+      return encode_i64(multiply_count(decode_i64(word), rate, column.name));
     case TypeKind::kF64:
       return encode_f64(decode_f64(word) * static_cast<double>(rate.population) /
                         static_cast<double>(rate.sample_size));
     default:
-      return multiply_count(word, rate);
+      return multiply_count(word, rate, column.name);
   }
 }
 
@@ -253,7 +253,7 @@ void SamplingRule::scale_row(SamplingRate rate, FieldTexts texts, size_t row, Wo
   for (const SampledColumn& column : counters_) {
     if (column.optional_field_index && is_unset(texts[*column.optional_field_index][row])) continue;
     Word& word = words[column.word_index * stride];
-    word = scale_counter(column.kind, word, rate);
+    word = scale_counter(column, word, rate);
   }
 }
 
