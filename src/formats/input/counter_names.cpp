@@ -9,8 +9,9 @@ namespace tercet {
 namespace {
 
 // These lists have names after normalize_name, separated by spaces.
-constexpr std::string_view kUnits = "bytes octets packets pkts byts ibyt obyt ipkt opkt bytecount packetcount pktcount "
-                                    "octetcount octetdeltacount packetdeltacount octettotalcount packettotalcount";
+constexpr std::string_view kUnits =
+    "bytes octets packets pkts byts ibyt obyt ipkt opkt bytecount packetcount pktcount "
+    "octetcount octetdeltacount packetdeltacount octettotalcount packettotalcount";
 constexpr std::string_view kAmounts = "total tot sum num count delta";
 // They change the role of no name.
 constexpr std::string_view kQualifiers =
@@ -20,16 +21,19 @@ constexpr std::string_view kQualifiers =
 // The last word of a name without a unit, other than qualifiers.
 constexpr std::string_view kAttributes =
     "id identifier sysid index ifindex number seq seqno sequence port sport dport proto protocol flags tos dscp "
-    "cos ecn ttl as asn path vlan cvlan vxlan vni vrf if iface interface snmp speed boundary mask net prefix addr address "
+    "cos ecn ttl as asn path vlan cvlan vxlan vni vrf if iface interface snmp speed boundary mask net prefix addr "
+    "address "
     "mac hop type etype ethertype code status state reason event action direction version label tag class service pref "
-    "med communities offset left depth mtu mss time timestamp ts stamp date start end first last switched uptime inserted "
+    "med communities offset left depth mtu mss time timestamp ts stamp date start end first last switched uptime "
+    "inserted "
     "updated arrival duration ms us ns seconds milliseconds microseconds nanoseconds rtt latency lat lon latitude "
     "longitude exporter sensor algorithm mode";
 // With one of these, the attribute only says which traffic is counted, as in traffic_vlan10.
 constexpr WordList kMeasureWords = {"per", "by", "traffic", "volume", "hits", "bits", "kb", "mb", "gb"};
 // Whole names, apart from qualifiers. Packet sampling does not divide the number of flows by its rate.
 constexpr std::string_view kAttributeNames =
-    "flows trafficclass year month day hour minute sequencenum tcpcontrolbits mplscount hasmpls vprefixlength timestampmin "
+    "flows trafficclass year month day hour minute sequencenum tcpcontrolbits mplscount hasmpls vprefixlength "
+    "timestampmin "
     "timestampmax timestampexport mtubytes bytesperpacket packetsize minpacketbytes maxpacketbytes minpacketsize "
     "maxpacketsize avgpacketsize";
 
@@ -86,8 +90,8 @@ ColumnRole classify_column_name(std::string_view name) {
   if (std::ranges::any_of(split_names(kUnits, ' '), [&](const std::string& unit) { return letters.contains(unit); }))
     return ColumnRole::kUnknownWithUnit;
   while (!words.empty() && matches_word(words.back(), kQualifiers)) words.pop_back();
-  const bool is_attribute =
-      !words.empty() && std::ranges::find_first_of(words, kMeasureWords) == words.end() && matches_word(words.back(), kAttributes);
+  const bool is_attribute = !words.empty() && std::ranges::find_first_of(words, kMeasureWords) == words.end() &&
+                            matches_word(words.back(), kAttributes);
   return is_attribute ? ColumnRole::kAttribute : ColumnRole::kUnknown;
 }
 

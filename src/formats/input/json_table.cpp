@@ -198,7 +198,8 @@ class JsonTable final : public TextTable {
                                           ChunkContext& context) const {
     const std::string_view key = field.escaped_key();
     if (node == nullptr || node->key != key) node = &resolve_key(parent, key, field.unescaped_key(), context);
-    if ((node->has_selected_members || node->is_searched) && !node->is_device && field.value().type() == ondemand::json_type::object) {
+    if ((node->has_selected_members || node->is_searched) && !node->is_device &&
+        field.value().type() == ondemand::json_type::object) {
       read_object(*node, field.value().get_object(), line_number, context);
     } else if (node->is_device) {
       store_text(node->field_index.value(), read_device_text(field.value(), key, line_number, context.batch),

@@ -109,7 +109,8 @@ Integer multiply_count(Integer count, SamplingRate rate, std::string_view column
     product = product / rate.sample_size + 2 * remainder / rate.sample_size;
   }
   has_overflow |= __builtin_add_overflow(product, 0, &count);
-  check_input(!has_overflow, "column \"{}\" times the sampling rate exceeds {}", column_name, +std::numeric_limits<Integer>::max());
+  check_input(!has_overflow, "column \"{}\" times the sampling rate exceeds {}", column_name,
+              +std::numeric_limits<Integer>::max());
   return count;
 }
 
