@@ -20,6 +20,7 @@ constexpr size_t kFilesPerRequest = 4096;
 constexpr Duration kSyncTimeout = kMaxStorageSyncInterval + 3s;
 constexpr Duration kPositionWriteInterval = 10s;
 constexpr Duration kCleanupInterval = 5s;
+constexpr Duration kDuplicateCheckInterval = 1s;
 constexpr Duration kMaxDeletionTime = 10ms;  // Per response, since the next commit record waits for it.
 
 // Delays retries exponentially, from 10 ms to 200 ms.
@@ -96,6 +97,7 @@ struct StorageNode::State {
   bool apply_response(const SyncStorageRequest::Response& response);
   void run_task_loop(const std::stop_token& stop_token);
   void run_assigned_tasks(const std::stop_token& stop_token);
+  void run_duplicate_loop(const std::stop_token& stop_token);
 
   DiskSet& disks;
   ReplicaStore replicas;
@@ -116,6 +118,7 @@ struct StorageNode::State {
 
   std::jthread sync_thread;
   std::jthread task_thread;
+  std::jthread duplicate_thread;
 };
 
 bool StorageNode::State::try_on_disks(std::string_view name, const std::function<void(Disk&)>& function) const {
@@ -326,12 +329,30 @@ void StorageNode::State::run_task_loop(const std::stop_token& stop_token) {
   }
 }
 
+// Verifying the duplicates of a whole disk can take hours, so neither the disk's return nor the tasks wait for it.
+void StorageNode::State::run_duplicate_loop(const std::stop_token& stop_token) {
+  uint64_t checked_version = 0;
+  do {
+    const uint64_t version = disks.get_version();
+    if (version == checked_version) continue;
+    try_local_operation("quarantine_duplicates", [&] {
+      for (const GroupId id : replicas.list_duplicates()) {
+        if (stop_token.stop_requested()) return;
+        replicas.quarantine_duplicates(id, [] {});
+      }
+      checked_version = version;
+    });
+  } while (sleep_unless_stopped(kDuplicateCheckInterval, stop_token));
+}
+
 StorageNode::StorageNode(const ProcessConfig& config, DiskSet& disks, uint64_t incarnation, size_t memory_bytes,
                          RpcServer& server, RpcClient& client, LeaderConnection& leader)
     : state_(std::make_unique<State>(config, disks, incarnation, memory_bytes, client, leader)) {
   state_->add_handlers(server);
   state_->sync_thread = std::jthread(std::bind_front(&State::run_sync_loop, state_.get()));
   state_->task_thread = std::jthread(std::bind_front(&State::run_task_loop, state_.get()));
+  if (disks.get_configured_count() > 1)
+    state_->duplicate_thread = std::jthread(std::bind_front(&State::run_duplicate_loop, state_.get()));
 }
 
 StorageNode::~StorageNode() = default;

@@ -18,6 +18,9 @@ constexpr uint32_t kShardReplicaCount = 5;
 constexpr size_t kIdleConnectionBytes = 16 * kMiB;
 constexpr Duration kFlushInterval = 200ms;
 constexpr Duration kCopyTimeout = 20s;
+// A shard is discarded once this many consecutive checks, which take at least 10 s, have found it lost. A worker can
+// miss a file before it detects the failure of the disk, and reports a disk's return before it lists the files.
+constexpr uint32_t kLossCheckCount = 10s / kFlushInterval;
 // A request changes to the next holder after reading for this long, so that a slow one serves few of its pages.
 constexpr Duration kMaxSourceDuration = 250ms;
 // With the default `index_buffer_entry_count`, a shard has at most 4 MiB and the buffer grows by 32 entries per shard.
@@ -134,11 +137,11 @@ std::vector<IndexEntry> IngestIndex::read_pages(Lock& lock, const std::string& d
   }
   for (const auto& [group, worker] : damaged_sources) replicas_.suspect_copy(group, worker);
   if (failure) {
-    throw_error(
-        ErrorCode::kUnavailable,
-        "cannot read the batch IDs of dataset \"{}\": {}. If every copy is lost, decommission their workers, and "
-        "lower batch_retention_count until those IDs are forgotten",
-        dataset, failure->what());
+    throw_error(ErrorCode::kUnavailable,
+                "cannot read the batch IDs of dataset \"{}\": {}. If every copy is lost, decommission their workers, "
+                "replace the failed disks, and "
+                "lower batch_retention_count until those IDs are forgotten",
+                dataset, failure->what());
   }
   return entries;
 }
@@ -244,34 +247,44 @@ void IngestIndex::flush_shard(Lock& lock, const std::string& name) {
   catalog_.append_change(change);
 }
 
-void IngestIndex::discard_lost_shard(const std::string& name) {
-  // A new leader does not know what a worker that is down holds.
-  const auto is_down = [](const StorageWorker& worker) { return worker.is_member && !worker.is_up; };
+void IngestIndex::discard_lost_shards() {
+  const std::map<SegmentId, uint32_t> previous_counts = std::exchange(loss_check_counts_, {});
+  const auto may_have_unknown_copies = [](const StorageWorker& worker) {
+    return worker.is_member && (!worker.is_up || worker.has_failed_disk());
+  };
   if (replicas_.count_segments(GroupHealth::kLost) == 0 ||
-      std::ranges::any_of(replicas_.get_workers() | std::views::values, is_down))
+      std::ranges::any_of(replicas_.get_workers() | std::views::values, may_have_unknown_copies))
     return;
-  const IngestHistory& ingests = catalog_.get_catalog().get_dataset(name).ingests;
-  const auto lost_shard = std::ranges::find_if(ingests.shards, [&](const IndexShard& shard) {
-    return shard.layout.page_count > 0 && shard.last_ordinal < ingests.forgotten_count &&
-           replicas_.get_group(shard.file.info.id).health == GroupHealth::kLost;
-  });
-  if (lost_shard == ingests.shards.end()) return;
-  spdlog::warn("index_shard_discarded dataset={} file={:016x}", name, lost_shard->file.info.id);
-  const ShardLayout layout{.first_hash = lost_shard->layout.first_hash, .last_hash = lost_shard->layout.last_hash};
-  catalog_.append_change(FlushIngestIndex{.dataset = name, .shards = {{.layout = layout}}});
+  std::vector<FlushIngestIndex> changes;
+  for (const auto& [name, dataset] : catalog_.get_catalog().datasets) {
+    if (dataset.dropped_sequence != kNeverRemoved) continue;
+    for (const IndexShard& shard : dataset.ingests.shards) {
+      if (shard.layout.page_count == 0 || shard.last_ordinal >= dataset.ingests.forgotten_count) continue;
+      const SegmentId id = shard.file.info.id;
+      // A partial holder's file is being verified, or its read error may be transient.
+      const GroupState& group = replicas_.get_group(id);
+      if (group.health != GroupHealth::kLost || !group.partial_holders.empty()) continue;
+      loss_check_counts_[id] = previous_counts.contains(id) ? previous_counts.at(id) + 1 : 0;
+      if (loss_check_counts_[id] < kLossCheckCount) continue;
+      spdlog::warn("index_shard_discarded dataset={} file={:016x}", name, id);
+      const ShardLayout layout{.first_hash = shard.layout.first_hash, .last_hash = shard.layout.last_hash};
+      changes.push_back({.dataset = name, .shards = {{.layout = layout}}});
+    }
+  }
+  for (const FlushIngestIndex& change : changes) catalog_.append_change(change);
 }
 
 void IngestIndex::run_flush_loop(const std::stop_token& stop_token) {
   for (bool has_flushed = false; sleep_unless_stopped(has_flushed ? 0ms : kFlushInterval, stop_token);) {
-    has_flushed = false;
+    const bool has_slept = !std::exchange(has_flushed, false);
     Lock lock = catalog_.acquire_lock();
     if (!catalog_.is_serving() || replicas_.is_inventory_pending()) continue;
     const DatasetCatalog& catalog = catalog_.get_catalog();
     std::erase_if(next_hashes_, [&](const auto& entry) { return !catalog.datasets.contains(entry.first); });
+    if (has_slept) discard_lost_shards();
     std::vector<std::string> names;
     for (const auto& [name, dataset] : catalog.datasets) {
       if (dataset.dropped_sequence != kNeverRemoved) continue;
-      discard_lost_shard(name);
       if (is_flush_due(dataset.ingests, catalog.settings)) names.push_back(name);
     }
     for (const std::string& name : names) {

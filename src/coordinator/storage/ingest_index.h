@@ -25,9 +25,9 @@ class IngestIndex {
   void flush_shard(Lock& lock, const std::string& name);
   IndexShard write_shard(Lock& lock, SegmentId id, ShardLayout layout, std::span<const IndexEntry> entries);
   void wait_for_copies(Lock& lock, std::span<const IndexShard> shards);
-  // Replaces a shard that has no copy left by an empty one, once its ingests are forgotten. Its part of the file
-  // registry would otherwise block ingests for ever.
-  void discard_lost_shard(const std::string& name);
+  // Replaces each shard that has no copy left by an empty one, once its ingests are forgotten. Its part of the file
+  // registry would otherwise block ingests for ever. Does nothing while a worker is down or has a failed disk.
+  void discard_lost_shards();
   void run_flush_loop(const std::stop_token& stop_token);
 
   CatalogService& catalog_;
@@ -36,7 +36,8 @@ class IngestIndex {
   UploadTable& uploads_;
   RpcClient client_;
   PeerFailures peer_failures_;
-  std::map<std::string, uint64_t> next_hashes_;  // By dataset. Shards are flushed in rotation.
+  std::map<std::string, uint64_t> next_hashes_;      // By dataset. Shards are flushed in rotation.
+  std::map<SegmentId, uint32_t> loss_check_counts_;  // By shard file; see kLossCheckCount.
   std::jthread flush_thread_;
 };
 

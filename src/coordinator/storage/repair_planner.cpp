@@ -11,6 +11,10 @@ namespace {
 constexpr size_t kGroupsPerPass = 10'000;
 // How long a group may depend on one domain while its other holders are down.
 constexpr Duration kMaxExposureDuration = 10s;
+// After an outage of this many grace periods, substitute copies take the headroom, as those of a decommission do.
+constexpr int kLongOutageGraceCount = 12;
+// The same for those that cannot replace the lost rack, and would fill the other racks.
+constexpr Duration kLongDomainOutageDuration = 24h;
 // Bounds the disk space of the extra copies that moves make before the old ones are deleted.
 constexpr size_t kMaxQueuedMoveCount = 32;
 // Bounds the search for a worker with free space, which is repeated every second for each waiting group.
@@ -46,6 +50,12 @@ CopyPurpose RepairPlanner::get_copy_purpose(GroupId id, const GroupState& group,
       std::ranges::find_if(slots, [&](const CopysetSlot& slot) { return !replicas_.get_worker(slot.owner).is_up; });
   if (down_slot != slots.end() && !std::ranges::contains(slots, target, &CopysetSlot::owner)) {
     const bool is_domain_lost = has_copy_in_domain_of(target) && !has_copy_in_domain_of(down_slot->owner);
+    const Duration long_outage_duration =
+        std::max<Duration>(kLongOutageGraceCount * policy_.grace, is_domain_lost ? kLongDomainOutageDuration : 0s);
+    const auto is_long_outage = [&](const CopysetSlot& slot) {
+      return replicas_.is_unavailable_for(replicas_.get_worker(slot.owner), long_outage_duration);
+    };
+    if (!is_move && std::ranges::any_of(slots, is_long_outage)) return CopyPurpose::kRequired;
     return is_domain_lost ? CopyPurpose::kSameDomainSubstitute : CopyPurpose::kSubstitute;
   }
   if (is_move) return CopyPurpose::kMove;

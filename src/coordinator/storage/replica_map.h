@@ -80,6 +80,8 @@ struct StorageWorker {
 
   bool has_reported() const { return incarnation != 0; }
   bool has_free_space() const;
+  // Such a disk may return with copies that `groups` lacks.
+  bool has_failed_disk() const;
   bool is_keeping_copies() const { return is_up && !info.is_draining; }
 };
 

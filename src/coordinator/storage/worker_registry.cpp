@@ -72,8 +72,9 @@ WorkerRegistry::DependentSegments WorkerRegistry::count_dependent_segments(Worke
   };
   DependentSegments segments;
   for (const auto& [group_id, group] : replicas_.get_groups()) {
-    // What a worker holds is unknown until it has reported to this leader.
-    const bool may_hold_group = !worker.was_reconciled || worker.groups.contains(group_id);
+    // What a worker holds is unknown until it has reported to this leader, and so is what a failed disk holds.
+    const bool may_hold_group = !worker.was_reconciled || worker.groups.contains(group_id) ||
+                                (worker.has_failed_disk() && replicas_.count_up_copies(group) == 0);
     if (!may_hold_group || replicas_.is_replicated(group, is_other_keeper) || is_on_all_live_machines(group)) continue;
     segments.count += group.member_count;
     if (replicas_.count_distinct(group.holders, &StorageWorker::machine, is_other_keeper) == 0) {

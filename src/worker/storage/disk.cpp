@@ -73,6 +73,25 @@ ReplicaReport Disk::describe_copy(GroupId id) const {
                                     : ReplicaReport{id, std::max<uint64_t>(size, 1)};
 }
 
+bool Disk::verify_copy(GroupId id, const std::function<void()>& report_progress) {
+  groups.has_group(id) ? groups.verify_group(id, report_progress) : store.verify_segment(id);
+  return describe_copy(id).size > 0;
+}
+
+bool Disk::has_space_for_copy(GroupId id, uint64_t size) const {
+  const DiskSpace space = measure_space();
+  const uint64_t required_bytes = size + get_disk_reserve_bytes(space.total_bytes);
+  uint64_t available_bytes = space.free_bytes;
+  if (available_bytes >= required_bytes || !groups.has_group(id)) return available_bytes >= required_bytes;
+  try {
+    for (const GroupMember& member : groups.read_members(id))
+      available_bytes += groups.has_member(id, member.info) ? member.info.size : 0;
+  } catch (const Error&) {
+    return false;  // The member list is unreadable, so every member may be missing.
+  }
+  return available_bytes >= required_bytes;
+}
+
 void Disk::delete_scratch_files() const {
   std::error_code error;  // The disk may refuse writes.
   for (const auto& entry : std::filesystem::directory_iterator(scratch_directory))

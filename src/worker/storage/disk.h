@@ -33,6 +33,10 @@ class Disk {
   uint64_t get_device() const;
   // Returns the state of the copy of a group, which may be a single segment.
   ReplicaReport describe_copy(GroupId id) const;
+  // Reads the copy in full, and returns whether it is complete and intact. Otherwise it no longer counts.
+  bool verify_copy(GroupId id, const std::function<void()>& report_progress);
+  // Returns whether the disk can complete its copy of a group of `size` bytes without using its reserve.
+  bool has_space_for_copy(GroupId id, uint64_t size) const;
   void delete_scratch_files() const;
   void remove_copy(GroupId id, bool is_quarantined);
 

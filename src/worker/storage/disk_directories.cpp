@@ -16,7 +16,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kMountTableName = "mount_table";
+bool is_within_directory(const Path& path, const Path& directory) {
+  return std::ranges::mismatch(directory, path).in1 == directory.end();
+}
 
 // Resolves the links that can be read, so that it works for a failed disk.
 Path resolve_links(const Path& path) {
@@ -78,30 +80,44 @@ std::vector<Path> prepare_disk_directories(const ProcessConfig& config) {
   return directories;
 }
 
-MountTable read_mount_table(const Path& directory) try {
-  return Json::parse(read_file(directory / kMountTableName)).get<MountTable>();
+MountTable read_mount_table(const Path& path) try {
+  return Json::parse(read_file(path)).get<MountTable>();
 } catch (const std::exception&) {
   return {};
 }
 
-void write_mount_table(const Path& directory, const MountTable& table) {
-  write_file_durably(directory / kMountTableName, view_bytes(format_json(table, 1) + '\n'));
+void write_mount_table(const Path& path, const MountTable& table) {
+  write_file_durably(path, view_bytes(format_json(table, 1) + '\n'));
 }
 
 Path find_mount_point(const Path& directory) {
-  Path path = fs::canonical(directory);
+  Path path = fs::weakly_canonical(fs::absolute(directory));
   while (!is_mount_point(path)) path = path.parent_path();
   return path;
 }
 
-void prepare_empty_disk(const Path& directory, const MountTable& table) {
+Path get_worker_file_path(const Path& data_directory, std::string_view name) {
+  if (!fs::is_symlink(data_directory)) return data_directory / name;
+  return data_directory.parent_path() / format_text("{}-{}", name, data_directory.filename().string());
+}
+
+void prepare_empty_disk(const Path& directory, const MountTable& table, bool may_have_copies) {
   std::vector<Path> mount_points = list_configured_mount_points();
   const bool is_known = table.contains(directory);
   if (is_known) mount_points.emplace_back(table.at(directory));
   const Path resolved_directory = resolve_links(directory);
   for (const Path& mount_point : mount_points) {
-    if (std::ranges::mismatch(mount_point, resolved_directory).in1 == mount_point.end() && !is_mount_point(mount_point))
+    if (is_within_directory(resolved_directory, mount_point) && !is_mount_point(mount_point))
       throw_error(ErrorCode::kIo, "no file system is mounted at {}", mount_point.string());
+  }
+  if (is_known && may_have_copies) {
+    const Path mount_point = find_mount_point(directory);
+    if (mount_point != table.at(directory) && is_within_directory(mount_point, table.at(directory))) {
+      throw_error(ErrorCode::kIo,
+                  "the file system at {} hides the files that were stored before it was mounted: stop the worker, "
+                  "unmount it and move them onto it, or create the empty file {} to use it as an empty disk",
+                  mount_point.string(), (directory / "identity").string());
+    }
   }
   if (is_known && !fs::is_directory(directory))
     throw_error(ErrorCode::kIo, "{} is no directory: create one to use it as an empty disk", directory.string());

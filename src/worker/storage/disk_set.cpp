@@ -6,6 +6,7 @@
 #include <boost/scope/scope_exit.hpp>
 #include <ranges>
 
+#include "base/directory.h"
 #include "base/file_system_id.h"
 #include "base/parallel.h"
 #include "metadata/data_directory.h"
@@ -21,18 +22,6 @@ constexpr int kOpeningTimeFactor = 3;
 
 bool is_full(const DiskSpace& space) { return space.free_bytes <= get_disk_reserve_bytes(space.total_bytes); }
 
-// While a disk was away, repairs may have put its copies on the other disks.
-void quarantine_duplicates(Disk& disk, const DiskList& other_disks) {
-  if (other_disks.empty() || !disk.find_write_error().empty()) return;
-  std::filesystem::directory_iterator listing = disk.store.open_listing();
-  std::vector<ReplicaReport> copies = disk.store.read_listing(listing, SIZE_MAX);
-  copies.append_range(disk.groups.list_groups());
-  for (const ReplicaReport& copy : copies) {
-    const auto has_copy = [&](const auto& other) { return other->describe_copy(copy.id).size == copy.size; };
-    if (copy.size > 0 && std::ranges::any_of(other_disks, has_copy)) disk.remove_copy(copy.id, /*is_quarantined=*/true);
-  }
-}
-
 }  // namespace
 
 DiskSet::DiskSet(const ProcessConfig& config, std::function<void()> on_stall)
@@ -45,17 +34,19 @@ DiskSet::DiskSet(const ProcessConfig& config, std::function<void()> on_stall)
     slot.disk = std::make_shared<Disk>(slot.directory);
     slot.thread = std::jthread([&](const std::stop_token& stop_token) { probe_only_disk(slot, stop_token); });
   } else {
-    // This copy of the table remains if no disk is mounted. A link can lead to one of the disks.
-    const bool has_own_table = !std::filesystem::is_symlink(config.data_directory) &&
-                               !std::ranges::contains(slots_, config.data_directory, &Slot::directory);
-    MountTable stored_table = has_own_table ? read_mount_table(config.data_directory) : MountTable();
-    mount_table_ = stored_table;
+    const Path table_path = get_worker_file_path(config.data_directory, kMountTableName);
+    if (!std::ranges::contains(slots_, table_path.parent_path(), &Slot::directory)) own_table_path_ = table_path;
+    mount_table_ = stored_own_table_ = read_mount_table(own_table_path_);
+    copy_marker_path_ = get_worker_file_path(config.data_directory, "has_stored_copy");
+    std::error_code error;
+    has_stored_copy_ = has_copy_marker_ = std::filesystem::exists(copy_marker_path_, error);
     for (Slot& slot : slots_) {
       slot.error = "the disk has not responded since the worker started";
       slot.thread = std::jthread([&](const std::stop_token& stop_token) { run_disk_loop(slot, stop_token); });
     }
     wait_for_first_opening();
-    if (has_own_table) store_mount_table(config.data_directory, stored_table);
+    const std::scoped_lock lock(own_files_mutex_);
+    store_own_files();
   }
   watchdog_thread_ = std::jthread(std::bind_front(&DiskSet::detect_stalls, this));
 }
@@ -72,7 +63,7 @@ void DiskSet::wait_for_first_opening() {
 }
 
 void DiskSet::run_disk_loop(Slot& slot, const std::stop_token& stop_token) {
-  MountTable table = read_mount_table(slot.directory);
+  MountTable table = read_mount_table(slot.directory / kMountTableName);
   std::unique_lock lock(mutex_);
   mount_table_.merge(table);
   slot.has_read_mount_table = true;
@@ -94,6 +85,8 @@ void DiskSet::run_disk_loop(Slot& slot, const std::stop_token& stop_token) {
     slot.has_tried_to_open = true;
     opening_condition_.notify_all();
     lock.unlock();
+    // If that file system stalls, the other disks are still probed.
+    if (const std::unique_lock files_lock(own_files_mutex_, std::try_to_lock); files_lock) store_own_files();
   } while (sleep_unless_stopped(kProbeInterval, stop_token));
 }
 
@@ -127,31 +120,25 @@ void DiskSet::open_disk(Slot& slot) {
   }
   const MountTable table = mount_table_;
   lock.unlock();
-  if (is_empty) prepare_empty_disk(slot.directory, table);
+  if (is_empty) prepare_empty_disk(slot.directory, table, has_stored_copy_);
   slot.lock = lock_data_directory(slot.directory);
   claim_data_directory(slot.directory, cluster_id_);
   const auto disk = std::make_shared<Disk>(slot.directory);
   disk->check_readable();
   if (has_started_) disk->delete_scratch_files();
-  const DiskList earlier_disks = list_disks();
-  quarantine_duplicates(*disk, earlier_disks);
+  if (disk->store.open_listing() != std::filesystem::directory_iterator() || !disk->groups.list_groups().empty())
+    has_stored_copy_ = true;
   const Path mount_point = find_mount_point(slot.directory);
   const std::string write_error = disk->find_write_error();
-  slot.stored_mount_table = read_mount_table(slot.directory);
+  slot.stored_mount_table = read_mount_table(slot.directory / kMountTableName);
   spdlog::info("disk_opened path={:?} is_empty={}", slot.directory.string(), is_empty);
   lock.lock();
   mount_table_[slot.directory] = mount_point;
   slot.was_emptied |= is_empty && table.contains(slot.directory);
   slot.write_error = write_error;
   slot.error.clear();
-  DiskList concurrent_disks;
-  for (const Slot& other : slots_) {
-    if (other.disk && !std::ranges::contains(earlier_disks, other.disk)) concurrent_disks.push_back(other.disk);
-  }
   slot.disk = disk;
   ++version_;
-  lock.unlock();
-  quarantine_duplicates(*disk, concurrent_disks);
 }
 
 void DiskSet::probe_disk(Slot& slot, const Disk& disk) {
@@ -163,21 +150,45 @@ void DiskSet::probe_disk(Slot& slot, const Disk& disk) {
   const boost::scope::scope_exit end_probe([&] { set_start_time(std::nullopt); });
   disk.check_readable();
   if (slots_.size() > 1) disk.check_identity_path();
-  store_mount_table(slot.directory, slot.stored_mount_table);
+  store_mount_table(slot.directory / kMountTableName, slot.stored_mount_table);
   std::string write_error = disk.find_write_error();
   const std::scoped_lock lock(mutex_);
   slot.write_error = std::move(write_error);
 }
 
-void DiskSet::store_mount_table(const Path& directory, MountTable& stored_table) const try {
+void DiskSet::store_mount_table(const Path& path, MountTable& stored_table) const try {
   std::unique_lock lock(mutex_);
   if (stored_table == mount_table_) return;
   MountTable table = mount_table_;
   lock.unlock();
-  write_mount_table(directory, table);
+  write_mount_table(path, table);
   stored_table = std::move(table);
 } catch (const std::exception& exception) {
   spdlog::debug("mount_table_not_stored error={:?}", std::string_view(exception.what()));
+}
+
+void DiskSet::store_own_files() try {
+  if (has_stored_copy_ && !has_copy_marker_) {
+    create_directories_durably(copy_marker_path_.parent_path());
+    write_file_durably(copy_marker_path_, {});
+    has_copy_marker_ = true;
+  }
+  std::unique_lock lock(mutex_);
+  if (own_table_path_.empty() || stored_own_table_ == mount_table_) return;
+  MountTable table = mount_table_;
+  lock.unlock();
+  create_directories_durably(own_table_path_.parent_path());
+  write_mount_table(own_table_path_, table);
+  stored_own_table_ = std::move(table);
+} catch (const std::exception& exception) {
+  if (std::exchange(own_files_error_, exception.what()) != exception.what())
+    spdlog::warn("mount_table_not_stored error={:?}", own_files_error_);
+}
+
+void DiskSet::record_stored_copy() {
+  if (copy_marker_path_.empty() || has_stored_copy_.exchange(true)) return;
+  const std::scoped_lock lock(own_files_mutex_);
+  store_own_files();
 }
 
 void DiskSet::record_failure(Slot& slot, const std::string& error) {

@@ -32,6 +32,9 @@ class DiskSet {
   std::string get_error() const;
   std::vector<DiskStatus> describe_disks() const;
 
+  // Records durably, outside the disks, that the worker has stored a copy; see prepare_empty_disk.
+  void record_stored_copy();
+
   // Returns the disks that take new files, or if all are full, the emptiest. Throws if the set is empty.
   std::vector<std::pair<std::shared_ptr<Disk>, DiskSpace>> list_writable_disks() const;
   // Returns one of those disks, so that each gets bytes in proportion to its free space.
@@ -69,7 +72,9 @@ class DiskSet {
   void probe_only_disk(Slot& slot, const std::stop_token& stop_token);
   void open_disk(Slot& slot);
   void probe_disk(Slot& slot, const Disk& disk);
-  void store_mount_table(const Path& directory, MountTable& stored_table) const;
+  void store_mount_table(const Path& path, MountTable& stored_table) const;
+  // Updates the files at `own_table_path_` and `copy_marker_path_`. Needs `own_files_mutex_`.
+  void store_own_files();
   // Needs `mutex_`.
   void record_failure(Slot& slot, const std::string& error);
   void detect_stalls(const std::stop_token& stop_token);
@@ -81,6 +86,14 @@ class DiskSet {
   mutable std::mutex mutex_;
   std::condition_variable opening_condition_;
   MountTable mount_table_;
+  // These files remain while no disk is mounted. A path is empty if the worker needs no such file.
+  Path own_table_path_;
+  Path copy_marker_path_;
+  std::atomic<bool> has_stored_copy_ = false;
+  std::mutex own_files_mutex_;
+  MountTable stored_own_table_;
+  bool has_copy_marker_ = false;
+  std::string own_files_error_;
   std::atomic<bool> has_started_ = false;
   std::map<std::pair<DiskUse, Path>, double> credits_;  // The bytes that choose_disk owes each disk.
   std::atomic<uint64_t> version_ = 0;

@@ -1,5 +1,7 @@
 #include "worker/storage/replica_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/scope/scope_exit.hpp>
 #include <ranges>
 
@@ -7,6 +9,15 @@ namespace tercet {
 namespace {
 
 constexpr uint64_t kCopyBufferBytes = 256 * kKiB;
+constexpr size_t kFilesPerListing = 4096;
+
+DiskList list_holders(DiskList disks, GroupId id) {
+  std::erase_if(disks, [&](const std::shared_ptr<Disk>& disk) {
+    const ReplicaReport copy = disk->describe_copy(id);
+    return copy.size == 0 && !copy.is_partial;
+  });
+  return disks;
+}
 
 void copy_segment(const Path& source_path, const Disk& disk, const Path& path, const SegmentInfo& info,
                   const std::function<void()>& report_progress) {
@@ -46,8 +57,14 @@ std::shared_ptr<Disk> ReplicaStore::locate_group(GroupId id) const {
 std::shared_ptr<Disk> ReplicaStore::choose_disk(GroupId id, uint64_t size) const {
   const DiskList disks(std::from_range, disks_.list_writable_disks() | std::views::keys);
   if (disks.size() == 1) return disks.front();
-  const std::shared_ptr<Disk> disk = find_best_copy(disks, id);
-  return disk ? disk : disks_.choose_disk(DiskUse::kSegments, size);
+  const DiskList holders = list_holders(disks, id);
+  if (holders.empty()) return disks_.choose_disk(DiskUse::kSegments, size);
+  std::shared_ptr<Disk> best_holder = find_best_copy(holders, id);
+  if (best_holder && best_holder->describe_copy(id).size > 0) return best_holder;
+  const auto has_space = [&](const std::shared_ptr<Disk>& disk) { return disk->has_space_for_copy(id, size); };
+  if (const auto holder = std::ranges::find_if(holders, has_space); holder != holders.end()) return *holder;
+  const std::shared_ptr<Disk> disk = disks_.choose_disk(DiskUse::kSegments, size);
+  return has_space(disk) ? disk : holders.front();
 }
 
 std::shared_ptr<Disk> ReplicaStore::locate_path(const Path& path) const {
@@ -109,6 +126,49 @@ void ReplicaStore::remove_group(GroupId id, bool is_quarantined) const {
     disk->remove_copy(id, is_quarantined);
 }
 
+std::vector<GroupId> ReplicaStore::list_duplicates() const {
+  std::vector<GroupId> ids;
+  for (const std::shared_ptr<Disk>& disk : disks_.list_disks()) {
+    for (auto listing = disk->store.open_listing(); listing != std::filesystem::directory_iterator();)
+      ids.append_range(disk->store.read_listing(listing, kFilesPerListing) | std::views::transform(&ReplicaReport::id));
+    ids.append_range(disk->groups.list_groups() | std::views::transform(&ReplicaReport::id));
+  }
+  std::ranges::sort(ids);
+  std::vector<GroupId> duplicate_ids;
+  for (const auto equal_ids : ids | std::views::chunk_by(std::equal_to())) {
+    if (equal_ids.size() > 1) duplicate_ids.push_back(equal_ids.front());
+  }
+  return duplicate_ids;
+}
+
+void ReplicaStore::quarantine_duplicates(GroupId id, const std::function<void()>& report_progress) {
+  const DiskList holders = list_holders(disks_.list_disks(), id);
+  if (holders.size() < 2) return;
+  const auto try_operation = [&](const auto& operation) {
+    try {
+      return operation();
+    } catch (const std::exception& exception) {
+      spdlog::warn("duplicate_not_resolved group={:016x} error={}", id, exception.what());
+      return false;
+    }
+  };
+  // Readers use the first complete copy, so that one is kept if possible.
+  const auto kept = std::ranges::find_if(holders, [&](const std::shared_ptr<Disk>& disk) {
+    return disk->describe_copy(id).size > 0 && try_operation([&] { return disk->verify_copy(id, report_progress); }) &&
+           disk->find_write_error().empty();
+  });
+  if (kept == holders.end()) return;
+  const std::scoped_lock lock(duplicate_mutex_);
+  for (const std::shared_ptr<Disk>& disk : holders) {
+    if ((*kept)->has_failed || (*kept)->describe_copy(id).size == 0) return;
+    if (disk == *kept || disk->has_failed || !disk->find_write_error().empty()) continue;
+    try_operation([&] {
+      disk->remove_copy(id, /*is_quarantined=*/true);
+      return true;
+    });
+  }
+}
+
 std::vector<ReplicaReport> ReplicaStore::resolve_duplicates(std::vector<ReplicaReport> reports) const {
   if (disks_.get_configured_count() == 1) return reports;
   for (ReplicaReport& report : reports) {
@@ -122,6 +182,7 @@ void ReplicaStore::collect_changes() {
   for (const std::shared_ptr<Disk>& disk : disks_.list_disks()) {
     std::vector<ReplicaReport> changes = disk->store.take_changes(SIZE_MAX);
     changes.append_range(disk->groups.take_changes());
+    if (!changes.empty()) disks_.record_stored_copy();
     change_count_ += changes.size();
     changes_.append_range(resolve_duplicates(std::move(changes)));
   }

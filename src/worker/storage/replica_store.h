@@ -13,7 +13,8 @@ class ReplicaStore {
   // Returns the disk with a complete copy of the group, or else with a partial one, or else any. Throws kIo if no disk
   // works.
   std::shared_ptr<Disk> locate_group(GroupId id) const;
-  // Returns the disk for `size` more bytes of the group: that of its earlier copy, if there is one.
+  // Returns the disk for `size` more bytes of the group: that of its earlier copy, unless only another disk has
+  // the space for a complete one.
   std::shared_ptr<Disk> choose_disk(GroupId id, uint64_t size) const;
   // Returns the disk whose directory contains `path`. Throws kIo if it has failed.
   std::shared_ptr<Disk> locate_path(const Path& path) const;
@@ -23,6 +24,11 @@ class ReplicaStore {
   std::shared_ptr<Disk> create_group(GroupId id, const std::vector<GroupMember>& members, std::vector<Path> paths,
                                      const std::function<void()>& report_progress) const;
   void remove_group(GroupId id, bool is_quarantined) const;
+  // Returns the groups with files on several disks, as after a repair while one disk was absent, read-only or full.
+  std::vector<GroupId> list_duplicates() const;
+  // If several disks have files of the group, verifies their copies until one on a writable disk is intact, and only
+  // then quarantines the others. A failure of a disk is logged.
+  void quarantine_duplicates(GroupId id, const std::function<void()>& report_progress);
 
   // Replaces each report of an absent or partial copy by that of a better copy on another disk.
   std::vector<ReplicaReport> resolve_duplicates(std::vector<ReplicaReport> reports) const;
@@ -42,6 +48,7 @@ class ReplicaStore {
   DiskSet& disks_;
   const WorkerId worker_;
   const uint64_t incarnation_;
+  std::mutex duplicate_mutex_;  // Keeps two threads from each removing the copy that the other keeps.
   std::mutex mutex_;
   std::deque<ReplicaReport> changes_;
   uint64_t change_count_ = 0;

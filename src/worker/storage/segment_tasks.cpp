@@ -127,9 +127,7 @@ class TaskRunner {
         reader_(local.client, local.peer_failures, stop_token, result.damaged_sources) {}
 
   void operator()(const VerifyTask& task) const {
-    const std::shared_ptr<Disk> disk = local_.replicas.locate_group(task.id);
-    disk->groups.has_group(task.id) ? disk->groups.verify_group(task.id, [this] { report_progress(); })
-                                    : disk->store.verify_segment(task.id);
+    local_.replicas.locate_group(task.id)->verify_copy(task.id, [this] { report_progress(); });
   }
 
   void operator()(const CopyTask& task) {
@@ -282,6 +280,7 @@ class TaskRunner {
     if (!disk_->groups.inspect_group(task.id)) {
       throw_error(ErrorCode::kIo, "the copy of group {:016x} is incomplete", task.id);
     }
+    local_.replicas.quarantine_duplicates(task.id, [this] { report_progress(); });
   }
 
   void limit_rate(uint64_t bytes_per_second) const {
