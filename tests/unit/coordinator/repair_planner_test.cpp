@@ -44,6 +44,8 @@ class ModelCluster {
     std::tie(workers_[id].state, workers_[id].state_time) = std::pair(state, now_);
   }
 
+  void skip_time(Duration duration) { now_ += duration; }
+
   void advance_time(Duration duration) {
     for (const Clock::time_point end_time = now_ + duration; now_ < end_time; now_ += kStep) {
       replicas.set_members(workers_);
@@ -188,6 +190,21 @@ TEST(RepairPlannerTest, RepairAfterARackOutageLeavesHeadroom) {
     for (WorkerId id = 0; id < 12 / rack_count; ++id) cluster.set_state(id, WorkerState::kUp);
     cluster.advance_time(5min);
     EXPECT_EQ(cluster.get_max_stored_bytes(), 72 * kGiB);
+  }
+}
+
+TEST(RepairPlannerTest, ALongOutageTakesTheHeadroom) {
+  for (const auto& [rack_count, duration] : {std::pair(3U, 24h), std::pair(4U, 2h)}) {
+    ModelCluster cluster(12, rack_count);
+    cluster.disk_bytes = 100 * kGiB;
+    cluster.add_groups(3, 4 * kGiB);
+    for (WorkerId id = 0; id < 12 / rack_count; ++id) cluster.set_state(id, WorkerState::kDown);
+    cluster.advance_time(15min);
+    cluster.skip_time(duration - 30min);
+    cluster.advance_time(5min);
+    EXPECT_LE(cluster.get_max_stored_bytes(), 90 * kGiB);
+    cluster.advance_time(20min);
+    EXPECT_GE(cluster.get_max_stored_bytes(), 96 * kGiB);
   }
 }
 
