@@ -246,3 +246,21 @@ def test_a_late_client_leaves_no_marker_in_the_next_export(minio, start_cluster,
     marker_names = [name for name in minio.list_names(url) if "incomplete" in name]
     with raise_as_bug():
         assert marker_names == []
+
+
+@mark_open_bug("a repair compares only the size of an object")
+def test_a_repair_accepts_no_damaged_object(cluster, minio, dataset, url):
+    ingest_values(cluster, dataset, range(1000, 2000))
+    options = ["--output", url, "--format", "csv"]
+    cluster.run_command("sort", dataset, "--key", "value", "--run-id", dataset, *options)
+
+    def read_parts():
+        part_urls = [f"{url}/sort/{part['file']}" for part in read_manifest(minio, f"{url}/sort")["parts"]]
+        return {part_url: minio.read_object(part_url) for part_url in part_urls}
+
+    ((part_url, content),) = ((part_url, content) for part_url, content in read_parts().items() if b",1500," in content)
+    minio.write_object(part_url, content.replace(b",1500,", b",9500,"))
+    if try_command(cluster, "batch", "repair", dataset, *options).returncode == 0:
+        is_intact = any(b",1500," in content for content in read_parts().values())
+        with raise_as_bug():
+            assert is_intact

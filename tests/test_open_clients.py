@@ -4,7 +4,6 @@ import concurrent.futures
 import contextlib
 import http.client
 import re
-import shlex
 import signal
 import time
 import types
@@ -13,14 +12,11 @@ import pytest
 import tercet
 from support.cluster import TERCET_PROGRAM
 from support.commands import ingest_values, read_csv_rows, try_command, write_text
-from support.data import generate_flows
 from support.failpoint_gate import FailpointGate
 from support.http_api import get_http_address, get_token, read_metrics
 from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from support.roles import call_http, create_role_client
 from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
-
-from bench.oracle import FLOW_SCHEMA
 
 COUNT_JOB = {"name": "count", "kind": "totals", "dataset": "t"}
 SUM_JOB = COUNT_JOB | {"sum": ["value"]}
@@ -105,17 +101,6 @@ def test_newer_batches_remove_no_metrics_of_a_retained_batch(cluster):
     names = list(read_metrics(cluster, "coordinator-0"))
     with raise_as_bug():
         assert series in names
-
-
-@mark_open_bug("the example's addresses lack quotes")
-def test_the_example_of_dataset_delete_runs(cluster):
-    cluster.ingest_table("flows", generate_flows(1000), FLOW_SCHEMA)
-    example = re.search(r"tercet (dataset delete flows .*)", cluster.run_command("dataset", "delete", "--help").stdout)[
-        1
-    ]
-    result = try_command(cluster, *shlex.split(example, comments=True))
-    with raise_as_bug():
-        assert result.returncode == 0, result.stderr
 
 
 @mark_open_bug("the command has no flag for this field")

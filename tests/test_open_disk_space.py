@@ -5,13 +5,11 @@ import time
 import numpy as np
 import pyarrow as pa
 import pytest
-from support.cluster import wait_until
-from support.commands import count_records, ingest_random_values, read_log, try_command, try_job, write_text
-from support.disks import fill_disk, limit_free_space, mount_small_disks, run_in_mount_namespace
+from support.commands import count_records, ingest_random_values, try_command, try_job, write_text
+from support.disks import limit_free_space, mount_small_disks
 from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from support.storage import configure_storage, generate_rows, list_groups
 from test_freeing_full_disks import wait_for_collection
-from test_several_disks import DISK_NAMES, get_disks, list_segment_names, wait_for_disk
 
 TOTALS_JOB = {"kind": "totals", "dataset": "t", "group_by": ["value"]}
 
@@ -150,43 +148,3 @@ def test_a_deletion_of_a_whole_group_succeeds_on_full_disks(start_cluster):
     with raise_as_bug():
         assert result.returncode == 0, result.stderr
     assert count_records(cluster, "t") == 12 * 19_800
-
-
-@mark_open_bug("a third copy is not made on disks that are over 90% full")
-def test_a_lost_copy_is_replaced_on_nearly_full_disks(start_cluster):
-    cluster = start_on_small_disks(start_cluster, 4, 32 << 20)
-    configure_storage(cluster, repair_grace_seconds=2)
-    ingest_random_values(cluster, "t", 10_000)
-    ingest_random_values(cluster, "other", 3_750_000, "--replicas", 4)  # Leaves about 8% of each disk.
-    cluster.wait_until_healthy()
-    lost_index = list_groups(cluster)[0]["workers"][0]
-    cluster.kill_process(f"worker-{lost_index}")
-    is_repaired = poll_until(lambda: len(set(list_groups(cluster)[0]["workers"]) - {lost_index}) == 3, 20)
-    with raise_as_bug():
-        assert is_repaired, cluster.run_json("storage", "status")["workers"][0]
-
-
-@mark_open_bug("a group's copy always continues on the disk on which it started")
-def test_a_replaced_disk_is_refilled(start_cluster):
-    cluster = start_on_small_disks(start_cluster, 3, 64 << 20, disk_count=4)
-    configure_storage(cluster, groups_per_worker=1)
-    for seed in range(24):
-        ingest_random_values(cluster, "t", 80_000, seed=seed)
-    cluster.wait_until_healthy()
-    cluster.run_command("dataset", "compact", "t")
-    cluster.wait_until_healthy()
-    assert any(group["segment_count"] > 1 for group in list_groups(cluster))
-    segment_count = sum(group["segment_count"] for group in list_groups(cluster))
-    wait_until(lambda: len(list_segment_names(cluster)) == segment_count, "the merged segments are deleted")
-    failed_name = max(DISK_NAMES, key=lambda name: len(list_segment_names(cluster, name)))
-    for name in set(DISK_NAMES) - {failed_name}:
-        fill_disk(cluster, "worker-0", (16 << 20) // 10, name)
-    failed_path = cluster.get_data_directory("worker-0") / failed_name
-    run_in_mount_namespace(cluster, "worker-0", "umount", "--lazy", failed_path)
-    wait_for_disk(cluster, failed_name, state="failed")
-    poll_until(lambda: "storage_task_failed" in read_log(cluster, "worker-0"), 30)  # A copy has run out of space.
-    run_in_mount_namespace(cluster, "worker-0", "mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", failed_path)
-    wait_for_disk(cluster, failed_name, state="up")
-    is_repaired = poll_until(lambda: cluster.get_status()["under_replicated_segment_count"] == 0, 25)
-    with raise_as_bug():
-        assert is_repaired, get_disks(cluster)

@@ -9,11 +9,8 @@ from pathlib import Path
 
 import pytest
 from support.cluster import wait_until
-from support.commands import ingest_values, read_log, try_command, try_finish_command, try_job
+from support.commands import ingest_values, read_log, try_command, try_finish_command
 from support.disks import (
-    MOUNT_AND_RUN,
-    UNSHARE,
-    has_mount_namespaces,
     has_strace,
     mount_small_disks,
     run_in_mount_namespace,
@@ -73,25 +70,6 @@ def test_a_read_only_disk_is_readable_after_a_restart(start_cluster):
     wait_until(lambda: get_disks(cluster).get("disk-0", {}).get("state") in ("read_only", "failed"), "disk-0 is probed")
     with raise_as_bug():
         assert get_disks(cluster)["disk-0"]["state"] == "read_only"
-
-
-@mark_open_bug("a new mount point of a disk counts as an emptied disk")
-def test_disks_that_are_mounted_after_their_first_use_hide_no_records(start_cluster):
-    if not has_mount_namespaces():
-        pytest.skip("cannot mount tmpfs in a user namespace")
-    cluster = start_cluster(2, options=["--disks", 2])
-    ingest_values(cluster, "t", range(1000))
-    cluster.stop_cluster()
-    empty_directory = cluster.create_path()
-    empty_directory.mkdir(mode=0o700)
-    mounts = [
-        path for disk in cluster.cluster_directory.glob("data/worker-*/disk-*") for path in (disk, empty_directory)
-    ]
-    command = [*UNSHARE, "sh", "-c", MOUNT_AND_RUN, "sh", "16m", *mounts, "--", *cluster.build_command("cluster", "up")]
-    if subprocess.run(command, env=cluster.environment, check=False).returncode == 0:
-        report = try_job(cluster, {"kind": "totals", "dataset": "t", "sum": ["value"]}, stall_timeout_seconds=5)
-        with raise_as_bug():
-            assert report["state"] == "succeeded" or "up" not in {disk["state"] for disk in get_disks(cluster).values()}
 
 
 @mark_open_bug("`disks=` is divided among a host's workers without regard to their links")

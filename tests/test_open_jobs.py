@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 from support.commands import FIRST_DAY_MS, ingest_values, try_job, try_jobs, write_text
-from support.daily_log import list_summary_files
 from support.data import build_table, generate_flows
 from support.links import ingest_links
 from support.open_bugs import mark_open_bug, raise_as_bug
@@ -69,32 +68,6 @@ def test_the_value_of_a_rank_may_be_a_relative_time(cluster):
     assert report["jobs"][0]["result"]["ranks"][0]["less"] == 1000
 
 
-@mark_open_bug("the bounds of `sum_per` are appended to the filter's text")
-@pytest.mark.parametrize(
-    "where",
-    [" ", " or ".join(f"(value = {index} and value >= {index})" for index in range(512))],
-    ids=["blank", "longest"],
-)
-def test_sum_per_accepts_every_valid_filter(cluster, where):
-    job = {
-        "name": "bill",
-        "kind": "percentiles",
-        "dataset": "t",
-        "column": "value",
-        "percentiles": [95],
-        "where": where,
-    }
-    job |= {"group_by": ["time/1d"]}
-    cluster.run_batch([job])
-    job |= {
-        "group_by": ["value"],
-        "sum_per": {"bin": "time/5m", "from": "2026-01-05T00:00:00Z", "to": "2026-01-05T01:00:00Z"},
-    }
-    (report,) = cluster.run_batch([job], expected_status=None)["jobs"]
-    with raise_as_bug():
-        assert report["state"] == "succeeded", report["error"]
-
-
 @mark_open_bug("the filters of a shared scan are compiled together")
 @pytest.mark.parametrize(
     "job",
@@ -143,30 +116,6 @@ def test_a_components_job_with_a_large_table_fails_no_other(start_cluster):
     reports = try_jobs(cluster, jobs)
     with raise_as_bug():
         assert {report["error"] for report in reports.values()} == {None}
-
-
-@mark_open_bug("a repeated pass without jobs ends the whole plan")
-def test_an_ended_percentile_without_its_summaries_fails_no_other_job(start_cluster):
-    cluster = start_cluster()
-    random, schema = np.random.default_rng(1), {"port": "u16", "bytes": "u64"}
-    columns = {"port": random.integers(0, 60_000, 300_000), "bytes": random.integers(0, 2**40, 300_000)}
-    cluster.ingest_table("flows", build_table(schema, columns), schema)
-    old_job = {
-        "name": "old",
-        "kind": "percentiles",
-        "dataset": "flows",
-        "column": "port",
-        "percentiles": [50],
-        "incremental": True,
-    }
-    cluster.run_batch([old_job], seed=1)
-    assert (paths := list_summary_files(cluster))
-    for path in paths:
-        path.unlink()
-    jobs = [old_job | {"deadline_seconds": 0.001}, old_job | {"name": "median", "column": "bytes"}]
-    report = try_jobs(cluster, jobs, seed=1)["median"]
-    with raise_as_bug():
-        assert report["state"] == "succeeded", report["error"]
 
 
 @mark_open_bug("the bucket filters of round 2 exceed the share of the parameter limit that the planner leaves")

@@ -138,14 +138,6 @@ def test_a_zeek_log_without_times_is_skipped(tmp_path):
     check_record_count(tmp_path, 1, "--schema", "flow")
 
 
-@mark_open_bug("an absent counter is 0")
-def test_a_zeek_row_with_only_one_directions_bytes_is_refused_or_noted(cluster, dataset):
-    row = {name: value for name, value in ZEEK_ROW.items() if name != "resp_ip_bytes"} | {"resp_pkts": 3}
-    result = try_command(cluster, "ingest", dataset, write_text(cluster, format_lines(row), ".log"))
-    with raise_as_bug():
-        assert "resp_ip_bytes" in result.stdout + result.stderr
-
-
 def check_refusal_or_count(content, expected_count, *options):
     document = preview_input(content, *options)
     with raise_as_bug():

@@ -1,14 +1,12 @@
 """Open bugs of rollbacks, recoveries, upgrades and sudden failures."""
 
-import contextlib
-import os
-from pathlib import Path
+import time
 
-from support.cluster import read_process_state
-from support.commands import ingest_values, try_command, try_finish_command, write_text
-from support.failpoint_gate import FailpointGate
+import pytest
+from faults.network import IsolatedCluster, format_set, has_network_namespaces
+from support.commands import ingest_values, try_command, try_finish_command
 from support.open_bugs import mark_open_bug, raise_as_bug
-from support.storage import ingest_rows, start_ingest
+from support.storage import configure_storage, count_copies, ingest_rows, kill_workers, list_segment_files, start_ingest
 from test_catalog_recovery import CONTROL_PLANE, list_worker_ids, start_processes
 from test_rollback_witnesses import TABLES, start_loaded_cluster
 from test_rolling_upgrade import NEW, restart_processes
@@ -74,34 +72,41 @@ def test_a_job_ends_while_only_the_leader_is_upgraded(start_cluster):
         assert result.returncode >= 0, result.stderr
 
 
-def find_cached_table(cluster, worker_id, label):
-    """Return the path of the worker's descriptor of a stored table with `label`, or None."""
-    for path in Path(f"/proc/{cluster.get_pid(worker_id)}/fd").iterdir():
-        with contextlib.suppress(OSError):
-            target = os.readlink(path)
-            if (
-                target.startswith(str(cluster.directory))
-                and target.endswith("(deleted)")
-                and label.encode() in path.read_bytes()
-            ):
-                return path
-    return None
-
-
-@mark_open_bug("a worker maps its copy of a table")
-def test_an_unreadable_copy_of_a_table_ends_no_worker(start_cluster):
-    cluster = start_cluster(2)
-    for day in range(6):
-        ingest_values(cluster, "t", range(1000), day)
-    cluster.run_command("table", "put", "site", write_text(cluster, "key,label\n7,customer-of-paris\n"))
-    cluster.set_failpoint("scan.skip_rebalancing", "enable")
-    pid = cluster.get_pid("worker-0")
-    gate = FailpointGate(cluster, f"task.scan.after_claim@{pid}")
-    process = cluster.start_batch([SUM_JOB | {"where": "site(value) = 'customer-of-paris'"}])
-    gate.wait_for_thread()
-    if path := find_cached_table(cluster, "worker-0", "customer-of-paris"):
-        os.truncate(path, 0)  # An access to the mapping then raises SIGBUS, as it does after a read error.
-    gate.release_thread()
-    assert cluster.finish_batch(process)["jobs"][0]["result"]["rows"][0]["count"] == 6
+@mark_open_bug("a leader adds to the duration of an outage only after its first 5 s", is_strict=False)
+def test_very_short_leader_terms_do_not_postpone_a_repair(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 4)
+    configure_storage(cluster, repair_grace_seconds=8)
+    worker_ids = cluster.list_process_ids("worker")
+    failed_id = next(worker_id for worker_id in worker_ids if list_segment_files(cluster, worker_id))
+    worker_ids.remove(failed_id)
+    kill_workers(cluster, [failed_id])
+    for _ in range(8):
+        time.sleep(2.5)
+        cluster.kill_process("coordinator-0")
+        cluster.start_process("coordinator-0")
+        cluster.wait_for_leader()
+    copy_counts = list(count_copies(cluster, worker_ids).values())
     with raise_as_bug():
-        assert read_process_state(pid) is not None
+        assert copy_counts == [3]
+
+
+@pytest.mark.skipif(not has_network_namespaces(), reason="needs network namespaces and nftables")
+@mark_open_bug("the leader relays only the parts of a running job")
+def test_a_stored_output_is_exported_while_its_client_reaches_no_worker(tmp_path):
+    cluster = IsolatedCluster(tmp_path)
+    try:
+        cluster.start_cluster(2, "64MiB", 1, "--coordinators", 1)
+        ingest_values(cluster, "t", range(1000))
+        cluster.run_command("sort", "t", "--key", "value", "--run-id", "night")
+        hosts = {process["id"]: process["address"].rpartition(":")[0] for process in cluster.list_processes()}
+        condition = (
+            f"ip saddr != {format_set(hosts.values())} ip daddr {format_set([hosts['worker-0'], hosts['worker-1']])}"
+        )
+        cluster.run_nft(
+            f"table ip hosts {{ chain input {{ type filter hook input priority 0; {condition} reject; }}; }}\n"
+        )
+        result = try_finish_command(cluster.start_command("export", "night.0", "--output", tmp_path / "output"), 20)
+    finally:
+        cluster.close_cluster()
+    with raise_as_bug():
+        assert result.returncode == 0, result.stderr

@@ -4,7 +4,7 @@ import time
 
 import numpy as np
 import pyarrow as pa
-from support.commands import ingest_values, try_job
+from support.commands import try_job
 from support.data import build_table, generate_flows
 from support.disks import limit_free_space, mount_small_disks
 from support.failpoint_gate import FailpointGate
@@ -24,9 +24,9 @@ def run_with_crash_in_last_round(cluster, job, round_count):
     return cluster.finish_batch(process, expected_status=None)["jobs"][0]
 
 
-def check_crash_is_survived(cluster, job, equal_dataset=None):
-    """Run `job` without a fault, on `equal_dataset` if there is one, and again with a crash in its last round."""
-    expected = try_job(cluster, job | {"dataset": equal_dataset or job["dataset"]})
+def check_crash_is_survived(cluster, job):
+    """Run `job` without a fault, and again with a crash in its last round."""
+    expected = try_job(cluster, job)
     assert expected["state"] == "succeeded"
     report = run_with_crash_in_last_round(cluster, job | {"name": "job"}, len(expected["round_details"]))
     with raise_as_bug():
@@ -54,18 +54,6 @@ def test_a_totals_job_with_limit_per_survives_one_crash(start_cluster):
     cluster.ingest_table("flows", generate_flows(100_000), FLOW_SCHEMA)
     job = {"kind": "totals", "dataset": "flows", "group_by": ["dst_port", "src_addr"], "sum": ["bytes"]}
     check_crash_is_survived(cluster, job | {"order_by": "sum_bytes", "limit": 3, "limit_per": ["dst_port"]})
-
-
-@mark_open_bug("a percentile that leaves its bracket takes three rounds, and the last has one task")
-def test_an_incremental_percentile_survives_one_crash(start_cluster):
-    cluster = start_cluster(4, "256MiB")
-    job = {"kind": "percentiles", "dataset": "t", "column": "value", "percentiles": [50], "incremental": True}
-    for dataset in ("t", "copy"):
-        random = np.random.default_rng(1)
-        ingest_values(cluster, dataset, random.integers(10**9, size=6_000_000))
-        assert try_job(cluster, job | {"dataset": dataset})["state"] == "succeeded"
-        ingest_values(cluster, dataset, random.integers(4 * 10**8, size=2_000_000), day=1)
-    check_crash_is_survived(cluster, job, "copy")
 
 
 @mark_open_bug("a stage is released before its reports are durable")

@@ -2,6 +2,7 @@
 
 import collections
 import gzip
+import itertools
 import os
 import random
 import time
@@ -216,18 +217,22 @@ def test_overlapping_ingests_store_an_incomplete_row_or_its_completion(cluster, 
     check_values(spool, [1, 15], [1, 1500])
 
 
-@mark_open_bug("the content keys and the versions are read in two requests")
-def test_an_overlapping_run_skips_the_file_that_the_other_has_stored(cluster, spool):
-    assert try_ingest(spool, path=write_text(cluster, "n\n1\n"))
-    spool.write_file("b.csv", [2, 3])
-    time.sleep(2)
-    process, gate = spool.start_blocked_ingest("ingest.before_version_lookup", "--skip-stored")
-    spool.store_new()
-    gate.release_thread()
-    result = cluster.finish_command(process, expected_status=None)
-    with raise_as_bug():
-        assert result.returncode == 0, result.stdout
-    assert spool.read_values() == [1, 2, 3]
+@mark_open_bug("the content keys and the versions are read in two requests", is_strict=False)
+def test_overlapping_runs_refuse_no_unchanged_file(cluster):
+    generator, deadline, duration_seconds = random.Random(1), time.monotonic() + 20, 0.05
+    dataset = Spool(cluster).dataset
+    for round_index in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count()):
+        spool, processes = Spool(cluster), []
+        for index in range(100):
+            spool.write_file(f"{index}.csv", [200 * round_index + index, 200 * round_index + index + 100])
+        for _ in range(4):
+            time.sleep(generator.uniform(0, duration_seconds / 4))
+            start_time = time.monotonic()
+            processes.append(cluster.start_command("ingest", dataset, spool.directory, "--skip-stored", "--threads", 1))
+        results = [cluster.finish_command(process, expected_status=None) for process in processes]
+        duration_seconds = time.monotonic() - start_time
+        with raise_as_bug():
+            assert [result.stderr for result in results if result.returncode != 0] == []
 
 
 def read_first_links(cluster):
