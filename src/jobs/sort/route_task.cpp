@@ -201,7 +201,7 @@ class RouteThread final : public ScanThread {
       load_records(spec, block, rows);
       if (!spec.is_net) records_.set_words(spec.get_word_count(), compute_positions(scanned, rows));
       routers_[index].route_block(records_);
-      add_totals(index, scanned, filters, first_filter);
+      add_totals(index, scanned, filters, first_filter, rows);
     }
   }
 
@@ -243,13 +243,20 @@ class RouteThread final : public ScanThread {
   }
 
   // On entry, records_ has the rows that any output selects.
-  void add_totals(size_t sort_index, const ScannedBlock& scanned, ScanFilters& filters, size_t first_filter) {
+  void add_totals(size_t sort_index, const ScannedBlock& scanned, ScanFilters& filters, size_t first_filter,
+                  std::span<const uint16_t> routed_rows) {
     const RoutedSort& sort = sorts_[sort_index];
     const std::span<RecordTotals> totals = totals_[sort_index];
-    if (sort.spec.kept_rows && !totals.empty()) return totals.front().add_block(sort.spec, records_);
+    if (totals.empty()) return;
     const size_t begin_row = find_key_row(sort.spec, scanned, sort.first_counted_key);
     const size_t end_row =
         sort.end_counted_key.empty() ? scanned.end_row : find_key_row(sort.spec, scanned, sort.end_counted_key);
+    if (sort.spec.kept_rows) {
+      const std::span<const uint16_t> rows = trim_rows(routed_rows, begin_row, end_row);
+      if (rows.empty()) return;
+      if (rows.size() < routed_rows.size()) load_records(sort.spec, term_blocks_[sort_index], rows);
+      return totals.front().add_block(sort.spec, records_);
+    }
     const auto select_rows = [&](size_t index) {
       return trim_rows(filters.select_rows(first_filter + index), begin_row, end_row);
     };
