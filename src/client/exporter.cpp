@@ -358,7 +358,7 @@ Json describe_previous_exports(ClusterClient& cluster, std::span<const std::stri
   for (const std::string& name : job_names) {
     const ExportTarget target = make_target(options.output_directory / name, {.export_id = "next"}, options);
     try {
-      const Json manifest = open_export_store(target)->read_manifest();
+      const Json manifest = open_export_store(target)->read_reusable_manifest();
       if (!manifest.contains(kIncrementalMember)) continue;
       const std::vector<DirectorySite> sites = dispatcher.list_sites(target);
       if (const std::optional<ExportContent> content = find_reusable_content(manifest, sites))

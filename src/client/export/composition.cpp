@@ -63,7 +63,13 @@ class ExportComposer {
         std::ranges::stable_sort(partition.kept_files, {},
                                  [](const ExportFile& part) -> const auto& { return part.file.lower_bound; });
       }
-      if (!partition.late_files.empty()) merge_late_rows(partition);
+      if (partition.late_files.empty()) continue;
+      // The job may have been planned for another directory, which has the same export in another encoding.
+      if (can_merge_late_rows(previous_manifest)) {
+        merge_late_rows(partition);
+      } else {
+        add_lost_day(get_day_index(words.at(0)));
+      }
     }
     if (composition_.pending_merges.empty() && composition_.lost_days.empty()) composition_.content = build_content();
     return std::move(composition_);

@@ -236,7 +236,7 @@ void JobExport::try_start_publication(const PartListing& job) {
   if (manifest.is_null()) {
     check_report_digest(job, sites);
     std::optional<ExportContent> content =
-        merges_ ? merges_->try_compose_export(job, sites, open_export_store(target_)->read_manifest())
+        merges_ ? merges_->try_compose_export(job, sites, open_export_store(target_)->read_reusable_manifest())
                 : collect_parts(job, sites);
     if (!content) return;
     manifest = build_manifest(job, target_, sites, *content, kind_ == ExportKind::kRepair);

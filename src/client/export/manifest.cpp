@@ -14,12 +14,13 @@ namespace {
 
 std::string format_checksum(uint64_t checksum) { return format_text("{:016x}", checksum); }
 
-// Covers all that a later export relies on.
+// Covers all that a later export relies on. That of release 0.4.0, whose files can have another encoding than their
+// manifest states, lacks `addresses` and so never matches.
 std::string compute_manifest_checksum(const Json& manifest) {
   const Json& state = manifest.at(kIncrementalMember);
-  uint64_t hash = hash_bytes(
-      view_bytes(format_json(Json::array({manifest.at("export_id"), manifest.at("format"), state.at("origin"),
-                                          state.at("unmatched"), state.at("order_word_count")}))));
+  uint64_t hash = hash_bytes(view_bytes(
+      format_json(Json::array({manifest.at("export_id"), manifest.at("format"), manifest.value("addresses", Json()),
+                               state.at("origin"), state.at("unmatched"), state.at("order_word_count")}))));
   for (Json part : manifest.at("parts")) {
     part.erase("machine");
     hash = hash_bytes(view_bytes(format_json(part)), hash);
@@ -176,6 +177,10 @@ std::optional<ExportContent> find_reusable_content(const Json& manifest, const s
   return content;
 }
 
+bool can_merge_late_rows(const Json& manifest) {
+  return manifest.at("format") == "parquet" && !manifest.contains("addresses");
+}
+
 PreviousExport describe_previous_export(const Json& manifest, const ExportContent& content, size_t site_count) {
   std::map<DayIndex, ExportedDay> days;
   for (const auto& [day, unmatched] : content.unmatched)
@@ -188,7 +193,7 @@ PreviousExport describe_previous_export(const Json& manifest, const ExportConten
   for (const auto parts : std::views::chunk_by(content.files, may_share_record)) {
     const PartFile& first = parts.front().file;
     ExportedDay& day = days[first.get_day()];
-    day.accepts_late_rows &= manifest["format"] == "parquet" && !manifest.contains("addresses");
+    day.accepts_late_rows &= can_merge_late_rows(manifest);
     // A day's unmatched retractions, if it has any, include those in its files. Their positions are unknown.
     const bool has_unmatched = content.unmatched.contains(first.get_day());
     if (std::ranges::contains(parts, site_count, &ExportFile::site_index)) {

@@ -32,6 +32,8 @@ PublishRequest make_publish_request(const Json& manifest);
 // Returns nothing unless `manifest` is that of an incremental export, and unaltered. The content has no `result`. A
 // file that no site has in its original state has the site_index sites.size().
 std::optional<ExportContent> find_reusable_content(const Json& manifest, const std::vector<DirectorySite>& sites);
+// Returns whether the export's files have the only encoding that a merge reads and writes.
+bool can_merge_late_rows(const Json& manifest);
 PreviousExport describe_previous_export(const Json& manifest, const ExportContent& content, size_t site_count);
 
 }  // namespace tercet

@@ -100,6 +100,11 @@ Path ExportStore::resolve_source(const std::string& source) const {
   return directory_ / path;
 }
 
+Json ExportStore::read_reusable_manifest() const {
+  const Json manifest = read_manifest();
+  return has_own_format(manifest) ? manifest : Json();
+}
+
 bool ExportStore::has_own_format(const Json& manifest) const {
   return get_manifest_string(manifest, "format") == get_format_name(target_.format) &&
          (get_manifest_string(manifest, "addresses") == "text") == target_.has_text_addresses;

@@ -102,6 +102,8 @@ class ExportStore {
   virtual DirectoryInventory read_inventory() const = 0;
   // Returns the published manifest, of whichever export, or null.
   virtual Json read_manifest() const = 0;
+  // Returns the published manifest if its files have the target's encoding, or else null.
+  Json read_reusable_manifest() const;
   // Returns this export's assembled manifest, or else its published one, or null.
   virtual Json read_own_manifest() const = 0;
   // Returns the path or URL of a PartFile::source.
