@@ -51,7 +51,10 @@ struct DatasetCatalog {
   const Dataset& get_dataset(const std::string& name) const;
   // See SnapshotHistory::dataset_id. It is never 0.
   uint64_t get_dataset_id(const Dataset& dataset) const {
-    return mix_bits(mix_bits(mix_bits(cluster_seed) + position.generation) + dataset.created_sequence) | 1;
+    // Incrementing it discards all summaries and incremental exports. Those of release 0.4.0, with 0, can be wrong.
+    constexpr uint64_t kKeptWorkVersion = 1;
+    const uint64_t cluster_hash = mix_bits(cluster_seed + kKeptWorkVersion);
+    return mix_bits(mix_bits(cluster_hash + position.generation) + dataset.created_sequence) | 1;
   }
   const TableVersion* find_table(const std::string& name, uint64_t sequence = kNeverRemoved - 1) const;
   void visit_groups(const GroupObserver& observer) const;

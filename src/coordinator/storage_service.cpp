@@ -168,6 +168,8 @@ std::shared_ptr<const DatasetSnapshot> StorageService::pin_snapshot(const std::s
   const auto pinned =
       std::make_shared<PinnedSnapshot>(dataset->make_snapshot(sequence), state_->collector.add_hold(sequence, name));
   pinned->snapshot.history.dataset_id = state_->catalog.get_catalog().get_dataset_id(*dataset);
+  for (const Term& term : state_->catalog.get_catalog().terms)
+    pinned->snapshot.history.term_hashes[term.sequence + 1] = term.hash;
   return {pinned, &pinned->snapshot};
 }
 

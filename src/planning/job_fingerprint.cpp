@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "base/message.h"
 #include "record/filter_graph.h"
+#include "record/term.h"
 #include "storage/block_packer.h"
 
 namespace tercet {
@@ -12,12 +13,32 @@ namespace {
 
 using enum FilterNode::Operation;
 
-// Ignores the order of an object's members, and those that are null.
-uint64_t hash_json(const Json& value, uint64_t seed) {
-  if (!value.is_object()) return hash_bytes(view_bytes(format_json(value)), seed);
+// Hashes the term that `text` resolves to, with its table. Returns `seed` if `text` is no term.
+uint64_t hash_term(const Schema& schema, const PrefixTables& tables, std::string_view text, uint64_t seed) {
+  try {
+    const ColumnTerm term = parse_term(schema, tables, text);
+    const uint64_t hash = hash_bytes(encode_message(term), seed);
+    return term.kind == TermKind::kLookup ? hash_bytes(encode_message(*tables.at(term.table_name)), hash) : hash;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kInvalidInput) throw;
+    return seed;
+  }
+}
+
+// Ignores the order of an object's members, and those that are null. Every string is resolved, so that no kind of job
+// has to list the fields that hold terms.
+uint64_t hash_field(const Schema& schema, const PrefixTables& tables, const Json& value, uint64_t seed) {
+  if (value.is_array()) {
+    for (const Json& element : value) seed = hash_field(schema, tables, element, seed);
+    return mix_bits(seed + value.size());
+  }
+  if (!value.is_object()) {
+    const uint64_t hash = hash_bytes(view_bytes(format_json(value)), seed);
+    return value.is_string() ? hash_term(schema, tables, value.get<std::string>(), hash) : hash;
+  }
   uint64_t sum = seed;
   for (const auto& [name, member] : value.items()) {
-    if (!member.is_null()) sum += hash_json(member, hash_bytes(view_bytes(name)));
+    if (!member.is_null()) sum += hash_field(schema, tables, member, hash_bytes(view_bytes(name)));
   }
   return mix_bits(sum);
 }
@@ -132,13 +153,8 @@ class FilterReducer {
 
 }  // namespace
 
-uint64_t hash_job_fields(const JobSpec& job) {
-  uint64_t hash = hash_json(job.fields, hash_bytes(view_bytes(job.kind), job.seed));
-  const std::string text = format_json(job.fields);
-  for (const auto& [name, table] : job.tables) {
-    if (text.contains(name)) hash = hash_bytes(encode_message(*table), hash_bytes(view_bytes(name), hash));
-  }
-  return hash;
+uint64_t hash_job_fields(const Schema& schema, const JobSpec& job) {
+  return hash_field(schema, job.tables, job.fields, hash_bytes(view_bytes(job.kind), job.seed));
 }
 
 DayFilter::DayFilter(const Schema& schema, const JobSpec& job, std::span<const WordBounds> word_bounds) {

@@ -6,8 +6,9 @@
 
 namespace tercet {
 
-// Hashes the job's kind, its seed, the fields that are particular to its kind, and the tables that those name.
-uint64_t hash_job_fields(const JobSpec& job);
+// Hashes the job's kind, its seed, the fields that are particular to its kind, the terms that those resolve to in
+// `schema`, and the tables of those terms.
+uint64_t hash_job_fields(const Schema& schema, const JobSpec& job);
 
 // The conjunction of a job's filter and its batch's, reduced for each day: a time comparison is removed if the day
 // decides it. So a moving window has the same hash on each day that it contains in full.

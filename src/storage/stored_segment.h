@@ -75,6 +75,14 @@ struct SnapshotHistory {
   bool has_time_word = false;
   std::vector<SequenceRange> group_sequences;           // For each group, bounds of its ingests.
   std::map<GroupId, std::vector<RowRun>> segment_runs;  // Of the single segments that have several runs.
+  std::map<uint64_t, uint64_t> term_hashes;             // Of the catalog's terms, by the first sequence of each.
+
+  // Returns the hash of the term that issued `sequence`, or 0 if that term is forgotten. A restored or copied catalog
+  // issues the same sequences again, but in other terms. So the sequence and this hash identify all earlier changes.
+  uint64_t find_term_hash(uint64_t sequence) const {
+    const auto next = term_hashes.upper_bound(sequence);
+    return next == term_hashes.begin() ? 0 : std::prev(next)->second;
+  }
 };
 
 // An immutable view of a dataset. Its segments are not deleted while a shared_ptr to it exists.

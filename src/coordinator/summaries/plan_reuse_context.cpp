@@ -9,7 +9,8 @@ PlanReuseContext::PlanReuseContext(SummaryIndex& index, std::string batch_id, co
                                    std::shared_ptr<const DatasetSnapshot> snapshot, DecisionRecorder record_decision)
     : index_(index),
       batch_id_(std::move(batch_id)),
-      writer_id_(hash_bytes(view_bytes(plan_id), mix_bits(snapshot->history.dataset_id) + snapshot->sequence)),
+      writer_id_(hash_bytes(view_bytes(plan_id), mix_bits(snapshot->history.dataset_id) + snapshot->sequence +
+                                                     snapshot->history.find_term_hash(snapshot->sequence))),
       writer_hold_(index.hold_writer(writer_id_)),
       manifest_(manifest),
       dataset_(std::move(dataset)),

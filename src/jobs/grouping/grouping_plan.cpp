@@ -190,7 +190,7 @@ std::optional<std::vector<Bytes>> run_round(PlanContext& context, GroupingPlan& 
 std::optional<std::vector<Bytes>> run_incremental_round(PlanContext& context, GroupingPlan& plan, StageId& stage) {
   constexpr std::array<uint32_t, 1> kDemandIndexes = {0};
   SummaryDemand demand{.job = &plan.incremental_job.value(), .kernel_version = kKeptGroupsVersion};
-  demand.content_hash = hash_job_fields(*demand.job);
+  demand.content_hash = hash_job_fields(plan.schema, *demand.job);
   for (const Limb& limb : plan.scan.parameters.source.limbs)
     demand.content_hash = mix_bits(demand.content_hash) + limb.shift;
   GroupRound& round = plan.rounds.front();

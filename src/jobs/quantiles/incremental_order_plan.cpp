@@ -92,7 +92,7 @@ class IncrementalOrderExecution : private OrderExecution {
         .job = restricted_job ? &*restricted_job : series.incremental_job.get(),
         .other_jobs = {std::from_range, series.jobs | std::views::drop(1) | std::views::transform(&OrderJob::index)},
         .kernel_version = kKeptSeriesVersion,
-        .content_hash = mix_bits(hash_job_fields(*series.incremental_job)) + std::to_underlying(method),
+        .content_hash = mix_bits(hash_job_fields(plan_.schema, *series.incremental_job)) + std::to_underlying(method),
         .unkept_reason = restricted_job ? "each day has one of its percentiles" : ""};
   }
 

@@ -196,7 +196,7 @@ class OrderPlanner {
   void add_series(PlannedSeries series) {
     const bool is_kept = series.incremental_job != nullptr;
     const std::tuple key(series.bounds.size(), is_kept, series.where, series.first_word, series.method,
-                         is_kept ? hash_job_fields(*series.incremental_job) : 0);
+                         is_kept ? hash_job_fields(dataset_.schema, *series.incremental_job) : 0);
     const auto [first, end] = series_.equal_range(key);
     const auto get_size = [](const PlannedSeries& member) {
       return (member.percentiles.size() + (member.method == kCounters ? member.layout.is_spooled.size() : 0)) *

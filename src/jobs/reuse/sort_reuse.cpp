@@ -25,6 +25,7 @@ struct ExportOrigin {
   uint64_t job_hash = 0;
   uint64_t dataset_id = 0;
   uint64_t sequence = 0;
+  uint64_t term_hash = 0;                      // See SnapshotHistory::find_term_hash.
   std::map<DayIndex, uint64_t> filter_hashes;  // As in DayFilter, with 0 for none.
   // By the first and last day of segment groups. The catalog has no counts by ingest, so the late records of some days
   // are counted as the difference between two origins.
@@ -45,8 +46,8 @@ struct ExportOrigin {
     return sum;
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportOrigin, job_hash, dataset_id, sequence, filter_hashes, record_counts,
-                                   day_counts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportOrigin, job_hash, dataset_id, sequence, term_hash, filter_hashes,
+                                   record_counts, day_counts)
 
 std::optional<ExportOrigin> try_parse_origin(const std::string& text) {
   try {
@@ -95,11 +96,14 @@ struct RecordDivision {
 class ReusePlanner {
  public:
   ReusePlanner(const JobSpec& job, const SortJob& sort, const DatasetSnapshot& snapshot, const SnapshotCells& cells)
-      : cells_(cells),
+      : history_(snapshot.history),
+        cells_(cells),
         filter_(snapshot.schema, job, snapshot.summary.bounds),
-        origin_{.job_hash = hash_bytes(encode_message(snapshot.schema), hash_job_fields(job) + kExportKernelVersion),
+        origin_{.job_hash = hash_bytes(encode_message(snapshot.schema),
+                                       hash_job_fields(snapshot.schema, job) + kExportKernelVersion),
                 .dataset_id = snapshot.history.dataset_id,
-                .sequence = snapshot.sequence} {
+                .sequence = snapshot.sequence,
+                .term_hash = snapshot.history.find_term_hash(snapshot.sequence)} {
     const auto bin_milliseconds = static_cast<int64_t>(sort.layout.partition_levels.front().term.bin_milliseconds);
     period_day_count_ = bin_milliseconds / std::gcd(bin_milliseconds, Duration(std::chrono::days(1)).count());
     for (const auto& [day, hash] : filter_.get_hashes()) origin_.filter_hashes[day] = hash.value_or(0);
@@ -163,11 +167,17 @@ class ReusePlanner {
 
  private:
   std::string describe_mismatch(const PreviousExport& previous, const std::optional<ExportOrigin>& origin) const {
-    if (previous.export_id.empty()) return "the directory has no earlier incremental export";
-    if (!origin) return "the previous export has unmatched retractions, and lacks columns that identify them";
+    if (previous.export_id.empty())
+      return "the directory has no earlier incremental export with this encoding, or release 0.4.0 wrote it";
+    if (previous.origin.empty())
+      return "the previous export has unmatched retractions, and lacks columns that identify them";
+    if (!origin) return "the previous export is of another release";
     if (origin->dataset_id != origin_.dataset_id) return "the previous export is of another dataset";
     if (origin->job_hash != origin_.job_hash) return "the previous export has other fields, tables or columns";
-    return origin->sequence > origin_.sequence ? "the previous export is of a later snapshot" : "";
+    if (origin->sequence > origin_.sequence) return "the previous export is of a later snapshot";
+    if (origin->term_hash == 0 || origin->term_hash != history_.find_term_hash(origin->sequence))
+      return "the previous export's snapshot is not in this cluster's history, as after a restore";
+    return "";
   }
 
   // A *period* is the shortest run of days that consists of whole time bins.
@@ -197,6 +207,7 @@ class ReusePlanner {
     return extend_to_periods(std::move(changed));
   }
 
+  const SnapshotHistory& history_;
   const SnapshotCells& cells_;
   DayFilter filter_;
   ExportOrigin origin_;

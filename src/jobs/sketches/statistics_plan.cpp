@@ -8,6 +8,7 @@
 #include "jobs/sketches/round_builder.h"
 #include "jobs/sketches/tasks.h"
 #include "jobs/word_bounds.h"
+#include "planning/job_fingerprint.h"
 #include "planning/job_kind.h"
 #include "planning/result_table.h"
 #include "planning/time_estimate.h"
@@ -67,7 +68,7 @@ bool is_short_key(const DatasetProfile& dataset, const PrefixTables& tables, std
 Query parse_query(const JobSpec& job, const DatasetProfile& dataset, size_t thread_count) {
   const Schema& schema = dataset.schema;
   FieldReader reader(job.fields);
-  Query query{.job = job};
+  Query query{.job = job, .fields_hash = job.is_incremental ? hash_job_fields(schema, job) : 0};
   const std::vector<std::string> key = reader.read_strings("key");
   reader.read_field("key", [&](const Json&) {
     for (const std::string& text : key) query.key.push_back(parse_term(schema, job.tables, text));

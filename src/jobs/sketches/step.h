@@ -21,6 +21,7 @@ inline constexpr double kMinFullShuffleShare = 0.25;
 // The fields of a statistics job.
 struct Query {
   JobSpec job;
+  uint64_t fields_hash = 0;  // Of hash_job_fields, if the job is incremental.
   std::vector<ColumnTerm> key;
   WeightSpec weight;
   uint8_t weight_bit_count = 0;  // Of the greatest magnitude; 0 without a weight column.

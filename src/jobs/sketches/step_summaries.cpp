@@ -27,7 +27,7 @@ uint64_t hash_step(const Step& step) {
     for (const Reduction& reduction : step.reductions) writer(reduction.input);
     if (const auto* row = std::get_if<CountMinSpec>(&aggregation.table)) writer(row->sampling.max_exponent);
   }
-  return hash_bytes(bytes, hash_job_fields(step.query->job));
+  return hash_bytes(bytes, step.query->fields_hash);
 }
 
 // A tag is a sequence of varints: the greatest hash, and each filter's bucket count, list size and bucket differences.
