@@ -221,6 +221,23 @@ def test_only_the_rows_of_missing_files_are_sorted_again(create_nights, format_n
             assert kept_files["net"] <= nights.list_file_ids("net")
 
 
+def test_key_windows_count_late_rows_and_those_of_missing_files_once(create_nights):
+    nights = create_nights({"plain": {"key": ["port"]}, "net": NET_JOB})
+    cluster = nights.cluster
+    nights.ingest_days([0], 10)
+    cluster.run_command("dataset", "set-sort-key", nights.dataset, "port,site")  # Two windows read a boundary's port.
+    nights.ingest_days([0, 1], 5 * DAY_ROW_COUNT)
+    cluster.set_failpoint("sort.force_windows", "enable")
+    cluster.run_command(*nights.make_command())
+    nights.ingest_days([0, 1], 1000)
+    for job in nights.jobs:
+        for path in nights.list_paths(job["name"])[1:-1]:
+            path.unlink()
+    report = cluster.run_json(*nights.make_command())
+    assert all(job["window_count"] > 1 for job in report["jobs"])
+    nights.check_exports(report)
+
+
 @pytest.mark.parametrize("is_lost_during_batch", [False, True])
 def test_an_absent_machine_costs_only_its_files(create_nights, is_lost_during_batch):
     nights = create_nights({"plain": PLAIN_JOB, "net": NET_JOB}, "local")
