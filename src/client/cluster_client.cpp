@@ -183,6 +183,9 @@ Json list_exporters(ClusterClient& cluster) {
   check_input(!status["exporters"].empty(),
               "a distributed export needs exporter processes, and the leader knows none: "
               "pass --export-root to `cluster up`, then restart the coordinators");
+  // The requests to the exporters can be this process's first RPC messages.
+  if (const Json& version = status["feature_version"]; version.is_number_unsigned())
+    observe_cluster_feature_version(std::min(version.get<FeatureVersion>(), kNewestFeatureVersion));
   return status["exporters"];
 }
 

@@ -31,6 +31,12 @@ ExportTarget make_target(const Path& directory, const PartListing& job, const Ex
           .has_text_addresses = options.format == "parquet" && options.addresses == "text"};
 }
 
+// Exporters cannot be asked for a check until the cluster is finalized. Call it once an ExportDispatcher exists.
+ContentCheck choose_content_check(const ExportOptions& options) {
+  const bool is_supported = !options.is_distributed || get_cluster_feature_version() >= kContentHashVersion;
+  return is_supported ? ContentCheck::kAllFiles : ContentCheck::kNone;
+}
+
 Clock::duration get_listing_pause(const PartExchangeResponse& response) {
   Clock::duration pause{};
   for (const PartListing& job : response.jobs) {
@@ -123,6 +129,13 @@ class BatchExport {
     return make_target(options_.output_directory / job.name, job, options_);
   }
 
+  // Its inventories omit damaged files.
+  ExportTarget make_repair_target(const PartListing& job) const {
+    ExportTarget target = make_job_target(job);
+    target.content_check = choose_content_check(options_);
+    return target;
+  }
+
   // An export ID starts with that of its batch's instance. The rest changes if the leader replaces the job's plan.
   void update_export_id(const PartListing& job) {
     std::string& export_id = export_ids_.try_emplace(job.job_id, job.export_id).first->second;
@@ -138,7 +151,8 @@ class BatchExport {
     const ExportKind kind =
         is_repair_ || job.state == ExportState::kSucceeded ? ExportKind::kRepair : ExportKind::kStreamed;
     return exports_
-        .try_emplace(job.job_id, dispatcher_, make_job_target(job), kind,
+        .try_emplace(job.job_id, dispatcher_,
+                     kind == ExportKind::kRepair ? make_repair_target(job) : make_job_target(job), kind,
                      std::bind_front(commit_export, std::ref(cluster_), job.job_id))
         .first->second;
   }
@@ -270,7 +284,7 @@ class BatchExport {
 
   // Publishes a committed export from the parts that the directories have, unless that is done or too late.
   void roll_forward_export(const PartListing& job) {
-    const ExportTarget target = make_job_target(job);
+    const ExportTarget target = make_repair_target(job);
     const std::vector<DirectorySite> sites = dispatcher_.list_sites(target);
     const bool has_all_parts = locate_parts(sites).size() == job.part_count;
     if (const Json manifest = open_export_store(target)->read_manifest();
@@ -356,7 +370,9 @@ Json describe_previous_exports(ClusterClient& cluster, std::span<const std::stri
   PreviousExports exports;
   ExportDispatcher dispatcher(cluster, options.is_distributed);
   for (const std::string& name : job_names) {
-    const ExportTarget target = make_target(options.output_directory / name, {.export_id = "next"}, options);
+    ExportTarget target = make_target(options.output_directory / name, {.export_id = "next"}, options);
+    target.content_check = choose_content_check(options);
+    if (target.content_check == ContentCheck::kNone) continue;
     try {
       const Json manifest = open_export_store(target)->read_reusable_manifest();
       if (!manifest.contains(kIncrementalMember)) continue;

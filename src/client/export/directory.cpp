@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <deque>
 #include <ranges>
 #include <regex>
 
@@ -18,6 +19,7 @@
 #include "client/export/lock.h"
 #include "client/export/publication.h"
 #include "formats/export_layout.h"
+#include "formats/output/output_file.h"
 
 namespace tercet {
 namespace {
@@ -65,21 +67,26 @@ class DirectoryStager final : public PartStager {
       : path_(std::move(temporary_path)), index_(index), is_partitioned_(is_partitioned) {}
 
   FileDestination add_part_file(const PartFile&) override {
-    if (!is_partitioned_) return path_;
-    if (file_count_ == 0) fs::create_directory(path_);
-    return get_partition_file_path(path_, file_count_++);
+    if (!is_partitioned_) return add_temporary_file();
+    const size_t file_index = content_hashes_.size();
+    if (file_index == 0) fs::create_directory(path_);
+    return {get_partition_file_path(path_, file_index), &content_hashes_.emplace_back()};
   }
 
   void stage_part(PartFiles files, uint64_t record_count, uint32_t report_hash) override {
+    for (const auto& [index, file] : std::views::enumerate(files)) file.content_hash = get_storable_hash(index);
+    std::string name = format_text("{}-{}-{}", index_, record_count, report_hash);
     if (is_partitioned_) {
       if (files.empty()) fs::create_directory(path_);
       for (const auto& [index, file] : std::views::enumerate(files)) {
         if (!file.partition_words.empty()) file.version = read_file_version(get_partition_file_path(path_, index));
       }
       write_file_durably(path_ / kPartitionListName, encode_stored_record(files), 0666);
+    } else if (files.at(0).content_hash != 0) {
+      name += format_text("-{:016x}", files[0].content_hash);
     }
     try {
-      fs::rename(path_, path_.parent_path() / format_text("{}-{}-{}", index_, record_count, report_hash));
+      fs::rename(path_, path_.parent_path() / name);
     } catch (const fs::filesystem_error& error) {
       // Another task has staged the same partitioned part.
       if (error.code() != std::errc::directory_not_empty && error.code() != std::errc::file_exists) throw;
@@ -87,12 +94,13 @@ class DirectoryStager final : public PartStager {
     }
   }
 
-  FileDestination add_temporary_file() override { return path_; }
+  FileDestination add_temporary_file() override { return {path_, &content_hashes_.emplace_back()}; }
 
   void stage_merged_file(const PartFile& kept_file, PartFile& merged_file) override {
     const std::string name =
         format_text("merged-{:016x}", hash_bytes(view_bytes(kept_file.partition + kept_file.source)));
     merged_file.version = read_file_version(path_);
+    merged_file.content_hash = get_storable_hash(0);
     fs::rename(path_, path_.parent_path() / name);
     merged_file.source = path_.parent_path().filename() / name;
   }
@@ -103,10 +111,14 @@ class DirectoryStager final : public PartStager {
   }
 
  private:
+  uint64_t get_storable_hash(size_t file_index) const {
+    return get_cluster_feature_version() >= kContentHashVersion ? content_hashes_.at(file_index) : 0;
+  }
+
   Path path_;
   uint32_t index_;
   bool is_partitioned_;
-  size_t file_count_ = 0;
+  std::deque<uint64_t> content_hashes_;  // By file. Each file's writer has a pointer to its element.
 };
 
 struct StagedPart {
@@ -119,9 +131,10 @@ struct StagedPart {
   }
 };
 
-// A staged part's name is INDEX-RECORD_COUNT-REPORT_HASH. Versions up to 0.3.0 wrote no hash.
+// A staged part's name is INDEX-RECORD_COUNT-REPORT_HASH, and then -CONTENT_HASH if it is one file that has one.
+// Versions up to 0.3.0 wrote no hash.
 std::map<uint32_t, StagedPart> list_staged_parts(const Path& staging) {
-  static const std::regex pattern(R"((\d{1,9})-(\d{1,19})(?:-(\d{1,10}))?)");
+  static const std::regex pattern(R"((\d{1,9})-(\d{1,19})(?:-(\d{1,10})(?:-([0-9a-f]{16}))?)?)");
   std::map<uint32_t, StagedPart> parts;
   for (const std::string& name : list_names(staging)) {
     if (std::smatch match; std::regex_match(name, match, pattern)) {
@@ -132,7 +145,9 @@ std::map<uint32_t, StagedPart> list_staged_parts(const Path& staging) {
       if (fs::is_directory(path)) {
         part.files = read_partition_list(path);
       } else {
-        part.files.push_back({.record_count = std::stoull(match[2]), .size = fs::file_size(path)});
+        part.files.push_back({.record_count = std::stoull(match[2]),
+                              .size = fs::file_size(path),
+                              .content_hash = match[4].matched ? std::stoull(match[4], nullptr, 16) : 0});
       }
     }
   }
@@ -228,6 +243,19 @@ void ExportDirectory::verify_source(const PartFile& file) const {
   if (const Path path = resolve_source(file.source);
       find_file_size(path) != file.size || read_file_version(path) != file.version)
     throw_error(ErrorCode::kUnavailable, "{} has changed or is missing", path.string());
+}
+
+bool ExportDirectory::has_valid_content(const Json& part, bool is_hash_required) const {
+  if (target_.content_check == ContentCheck::kNone) return true;
+  if (target_.content_check == ContentCheck::kMachineFiles && !part.contains("machine")) return false;
+  const uint64_t expected_hash = get_content_hash(part);
+  if (expected_hash == 0) return !is_hash_required;
+  const Path path = resolve_source(part.at("file"));
+  try {
+    return read_content_hash(find_file_size(path) ? path : get_hidden_path(path)) == expected_hash;
+  } catch (const Error&) {
+    return false;  // An unreadable file is replaced like a damaged one.
+  }
 }
 
 DirectoryInventory ExportDirectory::read_inventory() const {

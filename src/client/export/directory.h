@@ -26,6 +26,7 @@ class ExportDirectory final : public ExportStore {
   void remove_abandoned_files() const override;
 
  private:
+  bool has_valid_content(const Json& part, bool is_hash_required) const override;
   // Calls try_inherit_owner for the new entry `path`, with the target's exporter_user_ids.
   void inherit_owner(const Path& path) const;
   Path get_temporary_path(uint64_t task_id) const;

@@ -15,6 +15,8 @@ constexpr size_t kClientMemoryBytes = 448 * kMiB;
 constexpr Duration kExporterTimeout = 3s;
 // Publishing removes an earlier export, which can be large.
 constexpr Duration kDirectoryActionTimeout = 60s;
+// A ContentCheck reads all of a machine's files of an export.
+constexpr Duration kContentCheckTimeout = 1h;
 constexpr Duration kPingInterval = 1s;
 // After a failure, an exporter is used during this time only if every exporter has failed.
 constexpr Duration kExporterAvoidanceTime = 10s;
@@ -42,7 +44,8 @@ void run_for_each_index(size_t count, const std::function<void(size_t)>& functio
 DirectoryInventory call_directory_action(RpcClient& client, const std::string& address,
                                          const ExportDirectoryRequest& request) {
   std::packaged_task task([&](const std::stop_token& token) {
-    return client.call_method(address, request, {kDirectoryActionTimeout, token});
+    const bool reads_files = request.target.content_check != ContentCheck::kNone;
+    return client.call_method(address, request, {reads_files ? kContentCheckTimeout : kDirectoryActionTimeout, token});
   });
   std::future<DirectoryInventory> response = task.get_future();
   const std::jthread thread(std::move(task));
@@ -240,8 +243,9 @@ std::vector<PartOutcome> ExportDispatcher::wait_for_outcomes(Duration timeout) {
 }
 
 std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& target, DirectoryAction action) {
-  const ExportDirectoryRequest request{.target = target, .action = action};
+  ExportDirectoryRequest request{.target = target, .action = action};
   std::vector<DirectorySite> sites = {{.is_on_client = true, .inventory = apply_directory_action(request)}};
+  if (target.content_check != ContentCheck::kNone) request.target.content_check = ContentCheck::kMachineFiles;
   // Otherwise a silent machine would cost every job of a batch several timeouts.
   const Clock::time_point horizon = Clock::now() - kExporterAvoidanceTime;
   for (const auto& [machine, exporter] : exporters_) {

@@ -38,7 +38,8 @@ PartFile parse_part_file(const Json& part) {
           .checksum = std::stoull(part.at("checksum").get<std::string>(), nullptr, 16),
           .version = part.at(kFileVersionMember),
           .source = source,
-          .lower_bound = part.at("lower_bound")};
+          .lower_bound = part.at("lower_bound"),
+          .content_hash = get_content_hash(part)};
 }
 
 // Returns the least prefix of a position that exceeds all positions of a partition. A time bin is below UINT64_MAX.
@@ -84,6 +85,7 @@ Json build_manifest(const PartListing& job, const ExportTarget& target, const st
     Json& part = parts.emplace_back(Json{{"file", directory + format_part_name(index, target)},
                                          {"record_count", file.record_count},
                                          {"size_bytes", file.size}});
+    if (file.content_hash != 0) part[kContentHashMember] = format_checksum(file.content_hash);
     if (!sites[site_index].machine.empty()) part["machine"] = sites[site_index].machine;
     if (directory != file.partition) part["partition"] = file.partition;
     if (content.origin) {

@@ -7,12 +7,14 @@
 
 namespace tercet {
 
+inline constexpr FeatureVersion kContentHashVersion = 7;
+
 struct PartFile {
   uint64_t record_count = 0;
   uint64_t size = 0;
   std::string partition;  // The file's subdirectory, such as "protocol_value=6/", or empty.
   SinceVersion<6> since_version_6;
-  // Only an incremental export sets the remaining members.
+  // Only an incremental export sets the members of version 6.
   std::vector<Word> partition_words;  // They order the partitions.
   uint64_t retraction_count = 0;
   uint64_t checksum = 0;
@@ -25,6 +27,8 @@ struct PartFile {
   // exceeds the rows of the partition's previous file, and the second is omitted.
   std::vector<Word> lower_bound;
   std::vector<Word> last_row;
+  SinceVersion<7> since_version_7;
+  uint64_t content_hash = 0;  // Of read_content_hash, for any export to a file system. 0 if it is unknown.
 
   DayIndex get_day() const { return get_day_index(partition_words.at(0)); }
   // Returns the prefix of a position (see GapBounds) from which the file holds rows.

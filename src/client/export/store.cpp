@@ -18,14 +18,15 @@ std::string_view get_encoding_name(const ExportTarget& target) {
   return target.has_text_addresses ? "parquet-text" : get_format_name(target.format);
 }
 
-std::vector<uint32_t> list_intact_positions(const Json& manifest, const auto& find_size, const auto& read_version) {
+std::vector<uint32_t> list_intact_positions(const Json& manifest, const auto& find_size, const auto& read_version,
+                                            const auto& has_valid_content) {
   std::vector<uint32_t> positions;
   if (!manifest.contains(kIncrementalMember) || !manifest.contains("parts")) return positions;
   for (uint32_t position = 0; const Json& part : manifest["parts"]) {
     const std::string name = get_manifest_string(part, "file");
     if (part.contains("size_bytes") && part["size_bytes"].is_number_unsigned() &&
         find_size(name) == part["size_bytes"].get<uint64_t>() &&
-        read_version(name) == get_manifest_string(part, kFileVersionMember))
+        read_version(name) == get_manifest_string(part, kFileVersionMember) && has_valid_content(part))
       positions.push_back(position);
     ++position;
   }
@@ -42,7 +43,10 @@ std::map<uint32_t, PartFiles> list_manifest_parts(const Json& manifest, const au
     Path path = part["file"].get<std::string>();
     const uint64_t size = part.at("size_bytes");
     if (find_size(part) != size) incomplete_indexes.insert(index);
-    parts[index].push_back({part.at("record_count"), size, part.value("partition", path.remove_filename().string())});
+    parts[index].push_back({.record_count = part.at("record_count"),
+                            .size = size,
+                            .partition = part.value("partition", path.remove_filename().string()),
+                            .content_hash = get_content_hash(part)});
   }
   for (const uint32_t index : incomplete_indexes) parts.erase(index);
   return parts;
@@ -80,6 +84,10 @@ uint32_t get_part_index(const Json& manifest_part) {
   check_input(is_part_name(name) && std::ranges::all_of(path.parent_path(), is_level),
               "the manifest's file {:?} is not a part", path.string());
   return std::stoul(name.substr(name.find('-') + 1));
+}
+
+uint64_t get_content_hash(const Json& manifest_part) {
+  return std::strtoull(get_manifest_string(manifest_part, kContentHashMember).c_str(), nullptr, 16);
 }
 
 uint64_t hash_manifest(const Json& manifest) { return hash_bytes(view_bytes(format_json(manifest))); }
@@ -151,11 +159,16 @@ void ExportStore::add_published_export(const Json& manifest,
   if (manifest.contains("submit_unix_ms") && manifest["submit_unix_ms"].is_number_integer())
     inventory.published.submit_unix_ms = manifest["submit_unix_ms"];
   if (!is_own_manifest(manifest)) {
-    if (has_own_format(manifest)) inventory.intact_positions = list_intact_positions(manifest, find_size, read_version);
+    if (!has_own_format(manifest)) return;
+    inventory.intact_positions = list_intact_positions(manifest, find_size, read_version, [&](const Json& part) {
+      return has_valid_content(part, /*is_hash_required=*/true);
+    });
     return;
   }
-  std::map<uint32_t, PartFiles> published_parts =
-      list_manifest_parts(manifest, [&](const Json& part) { return find_size(part["file"]); });
+  std::map<uint32_t, PartFiles> published_parts = list_manifest_parts(manifest, [&](const Json& part) {
+    const std::optional<uint64_t> size = find_size(part["file"]);
+    return size && has_valid_content(part, /*is_hash_required=*/false) ? size : std::nullopt;
+  });
   inventory.published_indexes.assign_range(std::views::keys(published_parts));
   if (has_own_part_names(manifest)) inventory.parts.merge(published_parts);
 }

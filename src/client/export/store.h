@@ -17,6 +17,14 @@ inline constexpr int kExportManifestVersion = 1;
 // Members of the manifest of an incremental export, and of each of its parts.
 inline constexpr const char* kIncrementalMember = "incremental";
 inline constexpr const char* kFileVersionMember = "version";
+inline constexpr const char* kContentHashMember = "content_hash";  // Of a part of any export.
+
+// Which published files an inventory reads, to omit those that differ from their content hash.
+enum class ContentCheck : uint8_t {
+  kNone,
+  kAllFiles,
+  kMachineFiles,  // Those on a machine's own disk. It omits the others, since only the client reads a shared directory.
+};
 
 struct ExportTarget {
   std::string directory;  // An absolute path, or s3://BUCKET/PREFIX without a final slash.
@@ -26,6 +34,8 @@ struct ExportTarget {
   std::string owner_id;                     // Of the client's ExportLock.
   std::vector<uint32_t> exporter_user_ids;  // Those other than root, if the client is root.
   bool has_text_addresses = false;          // Only for Parquet.
+  SinceVersion<7> since_version_7;
+  ContentCheck content_check = ContentCheck::kNone;
 };
 
 // The export whose manifest a directory has. Without a manifest, `export_id` is empty.
@@ -67,6 +77,9 @@ std::string shorten_partition(std::string_view partition);
 std::string format_part_name(uint32_t index, const ExportTarget& target);
 // Returns the index of the part that an element of a manifest's `parts` belongs to.
 uint32_t get_part_index(const Json& manifest_part);
+
+// Returns the PartFile::content_hash of such an element.
+uint64_t get_content_hash(const Json& manifest_part);
 
 [[noreturn]] void throw_export_conflict(const Path& directory);
 
@@ -134,6 +147,9 @@ class ExportStore {
   bool has_own_part_names(const Json& manifest) const;
   static void record_generation(const Json& manifest, DirectoryInventory& inventory);
   void add_assembly(const Json& manifest, const SizeFinder& find_size, DirectoryInventory& inventory) const;
+  // Returns whether the existing file of an element of the published manifest's `parts` passes the target's
+  // ContentCheck. A bucket verifies its objects itself.
+  virtual bool has_valid_content(const Json& /*part*/, bool /*is_hash_required*/) const { return true; }
   // Both functions take a relative path, the second only that of an existing file.
   void add_published_export(const Json& manifest,
                             const std::function<std::optional<uint64_t>(const std::string&)>& find_size,
