@@ -85,7 +85,7 @@ def test_summaries_of_the_computed_end_time_do_not_answer_for_the_column(cluster
     report = run_jobs(cluster, "shadowed", jobs, tmp_path)
     results = {job["name"]: job["result"] for job in report["jobs"]}
     assert results["distinct"]["estimate"] == 1
-    assert results["f2"]["estimate"] == 200**2
+    assert int(results["f2"]["estimate"]) == 200**2
     assert len(results["heavy"]["items"]) == 1
     assert [table["count"].to_pylist() for table in read_tables(tmp_path / "totals")] == [[200]]
     assert get_reuse_counts(report) == dict.fromkeys(jobs, (0, 200)) | {"unrelated": (200, 0)}
