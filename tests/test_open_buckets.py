@@ -3,7 +3,6 @@
 import contextlib
 import re
 import threading
-import time
 import uuid
 from unittest import mock
 
@@ -123,14 +122,14 @@ def test_a_conflict_of_the_manifests_write_is_retried(cluster, minio, dataset, u
     check_second_night(minio, url, result)
 
 
-@mark_open_bug("the errors of single keys in DeleteObjects are retried only briefly", is_strict=False)
+@mark_open_bug("the errors of single keys in DeleteObjects are retried only briefly")
 def test_throttled_deletions_are_retried(cluster, minio, dataset, url):
-    arguments, deletion_times = export_first_night(cluster, dataset, url), []
+    arguments, deletions = export_first_night(cluster, dataset, url), []
 
     def handle_request(request):
         if request.method == "POST" and "?delete" in request.path and b"/part-0" in request.body:
-            deletion_times.append(time.monotonic())
-            if deletion_times[-1] - deletion_times[0] < 10:
+            deletions.append(request)
+            if len(deletions) <= 9:
                 keys = re.findall(b"<Key>.*?</Key>", request.body)
                 errors = b"".join(b"<Error>" + key + b"<Code>SlowDown</Code></Error>" for key in keys)
                 return 200, {}, b"<DeleteResult>" + errors + b"</DeleteResult>"
@@ -138,17 +137,17 @@ def test_throttled_deletions_are_retried(cluster, minio, dataset, url):
 
     with use_proxy(cluster, minio, handle_request):
         result = try_command(cluster, *arguments)
-    assert deletion_times
+    assert deletions
     check_second_night(minio, url, result)
 
 
 @mark_open_bug("requests are retried seven times until the endpoint has answered once")
 def test_the_first_request_is_retried_like_later_ones(cluster, minio, dataset, url):
-    arguments, request_times = export_first_night(cluster, dataset, url), []
+    arguments, requests = export_first_night(cluster, dataset, url), []
 
     def handle_request(request):
-        request_times.append(time.monotonic())
-        is_down = len(request_times) <= 9
+        requests.append(request)
+        is_down = len(requests) <= 9
         return None if is_down else request.forward_to_server()
 
     with use_proxy(cluster, minio, handle_request):

@@ -50,17 +50,15 @@ def test_an_accepted_shuffle_fits_on_several_disks(start_cluster, tmp_path, job)
 
 
 @mark_open_bug("the space check omits spill files", is_strict=False)
-def test_an_accepted_grouped_job_has_space_for_its_spills(start_cluster):
+@pytest.mark.parametrize("shuffle_count", [2.7, 2.9, 3.05, 3.2])
+def test_an_accepted_grouped_job_has_space_for_its_spills(start_cluster, shuffle_count):
     cluster = start_on_small_disks(start_cluster, 2, 96 << 20, memory="32MiB", thread_count=2)
     ingest_random_values(cluster, "t", 1_500_000)
     cluster.wait_until_healthy()
-    for shuffle_count in (2.9, 3.05, 3.2):
-        limit_free_space(cluster, int(shuffle_count * 1_500_000 * 8 / 2))
-        report = try_job(cluster, TOTALS_JOB, "--run-id", "night", stall_timeout_seconds=10)
-        with raise_as_bug():
-            assert report["state"] in ("succeeded", "refused"), report["error"]
-        cluster.run_command("batch", "delete", "night")
-        time.sleep(3)  # The workers delete the stored output.
+    limit_free_space(cluster, int(shuffle_count * 1_500_000 * 8 / 2))
+    report = try_job(cluster, TOTALS_JOB, stall_timeout_seconds=10)
+    with raise_as_bug():
+        assert report["state"] in ("succeeded", "refused"), report["error"]
 
 
 @mark_open_bug("a merge of groups copies members between disks without a space check", is_strict=False)

@@ -7,16 +7,14 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
 from support.cluster import wait_until
 from support.commands import ingest_values, read_log, try_command, try_finish_command
 from support.disks import (
-    has_strace,
     mount_small_disks,
     run_in_mount_namespace,
 )
 from support.failpoint_gate import FailpointGate
-from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
+from support.open_bugs import mark_open_bug, poll_until, raise_as_bug, require_strace
 from test_several_disks import DISK_NAMES, FOUR_DISKS, get_disks, ingest_tables, list_segment_names, wait_for_disk
 
 
@@ -111,8 +109,7 @@ def list_coordinator_pids(cluster):
 
 @mark_open_bug("the command writes a server's pid file after it has started the server")
 def test_cluster_down_stops_the_server_of_an_interrupted_start(start_cluster):
-    if not has_strace():
-        pytest.skip("needs strace and the permission to attach it")
+    require_strace()
     cluster = start_cluster(2)
     assert list_coordinator_pids(cluster)
     cluster.run_command("cluster", "stop", "coordinator-0")

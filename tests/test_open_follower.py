@@ -7,8 +7,7 @@ import subprocess
 import pytest
 from support.cluster import wait_until
 from support.commands import try_command, write_text
-from support.disks import has_strace
-from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
+from support.open_bugs import mark_open_bug, poll_until, raise_as_bug, require_strace
 from support.roles import create_role_client
 from test_ingest_follow import count_records
 from test_ingest_skip_stored import Spool
@@ -36,8 +35,7 @@ def test_a_follower_that_starts_before_its_cluster_catches_up(start_cluster):
 
 @mark_open_bug("Arrow's I/O errors count as invalid input")
 def test_a_parquet_file_is_read_again_after_one_read_error(start_cluster):
-    if not has_strace():
-        pytest.skip("needs strace and the permission to attach it")
+    require_strace()
     cluster = start_cluster(2)
     spool, trace_path = Spool(cluster), cluster.create_path()
     cluster.run_command("ingest", spool.dataset, write_text(cluster, "n\n0\n"))

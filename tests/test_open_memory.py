@@ -15,6 +15,7 @@ from support.commands import (
     FIRST_DAY_MS,
     count_records,
     read_log,
+    try_command,
     try_finish_command,
     try_job,
     try_jobs,
@@ -92,7 +93,7 @@ def test_a_query_with_too_many_values_restarts_no_leader(start_cluster):
             "/v1/query",
             {"kind": "ranks", "dataset": "keys", "column": "key", "values": list(range(value_count))},
         )
-        cluster.run_command("dataset", "list")
+        try_command(cluster, "dataset", "list")  # Waits for a restart.
         with raise_as_bug():
             assert count_leader_starts(cluster) == 1, (value_count, status)
 

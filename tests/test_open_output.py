@@ -16,9 +16,8 @@ import tercet
 from support.cluster import TERCET_PROGRAM, wait_until
 from support.commands import ingest_values, read_csv_rows, try_command, try_finish_command, write_text
 from support.data import build_table
-from support.disks import has_strace
 from support.failpoint_gate import FailpointGate
-from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
+from support.open_bugs import mark_open_bug, poll_until, raise_as_bug, require_strace
 from test_rolling_upgrade import NEW, run_program
 
 SORT_JOB = {"name": "sorted", "kind": "sort", "dataset": "t", "key": ["value"]}
@@ -45,18 +44,19 @@ def run_grouped_job(cluster, **fields):
 def test_the_omitted_rows_of_a_preview_are_reported(cluster, reader):
     manifest_path, batch_id = run_grouped_job(cluster, preview=True)
     if reader == "python":
-        with warnings.catch_warnings(record=True) as messages:
+        with warnings.catch_warnings(record=True) as caught_warnings:
             warnings.simplefilter("always")
             try:
                 row_count = tercet.Client(cluster.cluster_directory, TERCET_PROGRAM).read_results(batch_id).num_rows
             except tercet.TercetError:
                 return
+        message = " ".join(str(warning.message) for warning in caught_warnings)
     else:
         arguments = ["batch", "results", batch_id] if reader == "results" else ["run", manifest_path, "--output", "-"]
         result = try_command(cluster, *arguments)
-        row_count, messages = result.stdout.count("\n") - 1, result.stderr
+        row_count, message = result.stdout.count("\n") - 1, result.stderr
     with raise_as_bug():
-        assert row_count == GROUP_COUNT or messages
+        assert row_count == GROUP_COUNT or re.search("first 10,?000|truncat", message)
 
 
 @mark_open_bug("omitted rows are reported only on stderr")
@@ -122,8 +122,7 @@ def test_an_export_keeps_a_nested_export_that_is_named_like_a_staging_directory(
 
 @mark_open_bug("the parent of an existing directory is not synced")
 def test_a_failed_sync_of_a_new_directorys_parent_is_repeated(cluster, tmp_path):
-    if not has_strace():
-        pytest.skip("needs strace and the permission to attach it")
+    require_strace()
     command = cluster.build_command("run", cluster.write_json({"jobs": [SORT_JOB]}), "--output", tmp_path / "output")
 
     def trace_parent_syncs(*options):
@@ -186,6 +185,7 @@ def test_printing_continues_after_the_job_is_planned_again(start_cluster, change
 
 @mark_open_bug("the report of a refused commit has the old export ID, and ends the command", is_strict=False)
 def test_an_upgrade_just_before_the_commit_fails_no_export(start_cluster, tmp_path):
+    require_strace()
     cluster = start_cluster()
     ingest_values(cluster, "t", range(1000))
     cluster.wait_until_healthy()

@@ -206,7 +206,8 @@ def test_a_silent_exporter_delays_a_batch_only_once(start_cluster, tmp_path):
     wait_until(
         lambda: process.poll() is not None or count_staging_jobs(output_directory) >= 15,
         "15 jobs have staged parts",
-        interval_seconds=0.002,
+        600,
+        0.002,
     )
     cluster.pause_process("exporter-0")
     result = try_finish_command(process, 30)

@@ -1,7 +1,5 @@
 """Open bugs in which one ordinary fault aborts a job at the default budget, or the planned rounds are too few."""
 
-import time
-
 import numpy as np
 import pyarrow as pa
 from support.commands import try_job
@@ -26,8 +24,10 @@ def run_with_crash_in_last_round(cluster, job, round_count):
 
 def check_crash_is_survived(cluster, job):
     """Run `job` without a fault, and again with a crash in its last round."""
+    cluster.ignore_host_stalls()
     expected = try_job(cluster, job)
     assert expected["state"] == "succeeded"
+    cluster.clear_failpoints()
     report = run_with_crash_in_last_round(cluster, job | {"name": "job"}, len(expected["round_details"]))
     with raise_as_bug():
         assert report["state"] == "succeeded", report["error"]
@@ -65,13 +65,18 @@ def test_a_failover_repeats_no_finished_round(start_cluster):
     cluster.ingest_files("t", [cluster.write_table(table[100:])], "--retract")
     cluster.wait_until_healthy()
     job = {"name": "sources", "kind": "distinct", "dataset": "t", "key": ["source"], "epsilon": 0.2, "delta": 0.01}
+    cluster.ignore_host_stalls()
     expected = try_job(cluster, job)
+    assert len(expected["round_details"]) == 3
     leader_id = cluster.wait_for_leader()
     process, gate = run_until_round(cluster, job, 1)
     last_gate = FailpointGate(cluster, "round.before_open")
     gate.release_thread()
     last_gate.wait_for_thread()
-    time.sleep(3)  # The workers delete what the leader has released.
+    for _ in range(2):  # With their next poll, the workers delete what the leader has released.
+        paths = [cluster.set_failpoint("worker.after_poll", "once sleep 0", f"worker-{index}") for index in range(4)]
+        for path in paths:
+            cluster.wait_for_failpoint(path)
     cluster.kill_process(leader_id)
     last_gate.release_thread()
     (report,) = cluster.finish_batch(process, expected_status=None)["jobs"]

@@ -3,7 +3,6 @@
 import collections
 import gzip
 import itertools
-import os
 import random
 import time
 
@@ -11,9 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import test_ingest_checksum
-from support.cluster import wait_until
 from support.commands import read_csv_rows, try_command, write_text
-from support.failpoint_gate import FailpointGate
 from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import configure_storage
 from test_ingest_checksum import SEED, absorb_words
@@ -198,19 +195,10 @@ def test_skip_stored_omits_no_record_of_a_new_file(cluster, spool, first_file):
 def test_overlapping_ingests_store_an_incomplete_row_or_its_completion(cluster, spool, first_index):
     assert try_ingest(spool, path=write_text(cluster, "n\n1\n"))
     ingests = []
-    for text in ("15", "00\n"):
+    for text in ("n\n15", "00\n"):
         with (spool.directory / "log.csv").open("a") as file:
-            file.write(text if ingests else f"n\n{text}")
-        gate = FailpointGate(cluster, "ingest.before_commit")
-        process = spool.start_ingest("--skip-stored")
-        gate.descriptor = wait_until(
-            lambda gate=gate, process=process: (
-                gate.try_open_writer() or (process.poll() is not None and os.open(os.devnull, os.O_RDONLY))
-            ),
-            "the ingest commits or ends",
-        )
-        gate.path.unlink()
-        ingests.append((process, gate))
+            file.write(text)
+        ingests.append(spool.start_blocked_ingest("ingest.before_commit", "--skip-stored"))
     for process, gate in (ingests[first_index], ingests[1 - first_index]):
         gate.release_thread()
         cluster.finish_command(process, expected_status=None)

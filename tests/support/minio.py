@@ -1,18 +1,16 @@
 """The objects of a MinIO server, and a proxy that injects S3's errors."""
 
 import contextlib
-import http.client
-import http.server
 import itertools
 import os
 import sys
-import threading
 from pathlib import Path
 
 import duckdb
 import pyarrow.fs
 
 from bench.minio import ACCESS_KEY, SECRET_KEY, MinioServer, make_aws_environment
+from support.s3_proxy import make_error_response, run_proxy
 
 
 def set_aws_environment(monkeypatch, address):
@@ -74,37 +72,13 @@ def run_throttling_proxy(address):
     """Yield an endpoint and a list of the requests that it failed with 503, half of them after they took effect."""
     request_counter, failed_requests = itertools.count(1), []
 
-    class Handler(http.server.BaseHTTPRequestHandler):
-        protocol_version = "HTTP/1.1"
+    def handle_request(request):
+        phase = next(request_counter) % 8
+        response = request.forward_to_server() if phase != 0 else None
+        if phase % 4 != 0:
+            return response
+        failed_requests.append(request.method)
+        return make_error_response(503, "SlowDown" if phase else "XMinioServerNotInitialized")
 
-        def forward_request(self):
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            phase = next(request_counter) % 8
-            if phase != 0:
-                with contextlib.closing(http.client.HTTPConnection(address)) as connection:
-                    connection.request(self.command, self.path, body, dict(self.headers))
-                    response = connection.getresponse()
-                    status, headers, content = response.status, dict(response.getheaders()), response.read()
-            if phase % 4 == 0:
-                failed_requests.append(self.command)
-                code = "SlowDown" if phase else "XMinioServerNotInitialized"
-                status, headers, content = 503, {}, f"<Error><Code>{code}</Code></Error>".encode()
-            self.send_response_only(status)
-            headers.pop("Transfer-Encoding", None)
-            for name, value in ({"Content-Length": len(content)} | headers).items():
-                self.send_header(name, value)
-            self.end_headers()
-            self.wfile.write(b"" if self.command == "HEAD" else content)
-
-    for method in ["GET", "HEAD", "PUT", "POST", "DELETE"]:
-        setattr(Handler, f"do_{method}", Handler.forward_request)
-
-    class Server(http.server.ThreadingHTTPServer):
-        request_queue_size = 128
-
-    with Server(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}", failed_requests
-        finally:
-            server.shutdown()
+    with run_proxy(address, handle_request) as endpoint:
+        yield endpoint, failed_requests

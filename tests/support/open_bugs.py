@@ -13,6 +13,7 @@ import signal
 import pytest
 
 from support.cluster import wait_until
+from support.disks import has_strace
 
 TEST_TIMEOUT_SECONDS = 900
 
@@ -38,6 +39,11 @@ def poll_until(condition, timeout_seconds):
     """Return the first true value of `condition`, or None after `timeout_seconds`."""
     with contextlib.suppress(TimeoutError):
         return wait_until(condition, "", timeout_seconds, interval_seconds=0.2)
+
+
+def require_strace():
+    if not has_strace():
+        pytest.skip("needs strace and the permission to attach it")
 
 
 def fail_at_timeout(*_):
