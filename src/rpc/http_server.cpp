@@ -5,6 +5,7 @@
 #include <boost/hash2/sha2.hpp>
 
 #include "base/base64.h"
+#include "base/failpoint.h"
 #include "base/memory.h"
 #include "base/memory_cap.h"
 #include "rpc/access_control.h"
@@ -27,6 +28,9 @@ constexpr size_t kMaxBufferedBodyCount = 4;  // At max_body_bytes each.
 // The body, the JSON parser's two growing buffers, and the tree.
 constexpr uint64_t kBodyMemoryFactor = 10;
 constexpr size_t kMaxCopiedBodyBytes = 16 * kKiB;
+// Bodies within this fraction of their budget overtake larger ones, which may be waiting for a long query's share.
+constexpr size_t kOvertakingBodyDivisor = 16;
+constexpr Duration kBodyMemoryTimeout = 30s;
 constexpr Duration kProgressInterval = 1s;
 // A handler that only polls or retries uses less CPU time than this in one interval.
 constexpr Duration kMinProgressCpuTime = 30ms;
@@ -94,7 +98,8 @@ struct HttpServer::State {
         token_digest(compute_digest(credentials.token)),
         access(options.access),
         router(options),
-        body_budget(compute_body_budget_bytes(max_body_bytes)),
+        body_budget(compute_body_budget_bytes(max_body_bytes),
+                    compute_body_budget_bytes(max_body_bytes) / kOvertakingBodyDivisor),
         pool(1, options.max_thread_count),
         listener(address, credentials,
                  {.memory_bytes = options.connection_memory_bytes,
@@ -112,16 +117,8 @@ struct HttpServer::State {
       if (!co_await read_message(connection, parser, input)) co_return;
       const std::optional<Caller> caller = identify_caller(parser.get());
       if (!co_await authenticate_request(connection, parser.get(), caller.has_value())) co_return;
-      if (!co_await admit_body(connection, parser.content_length().value_or(0))) co_return;
-      connection.set_phase(ConnectionPhase::kHandling);
-      const size_t body_bytes = parser.chunked() ? max_body_bytes : parser.content_length().value_or(0);
-      auto lease = co_await body_budget.acquire_lease(connection.get_loop(), std::min(body_bytes, max_lease_bytes));
-      connection.set_phase(ConnectionPhase::kReceiving);
-      if (boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
-        co_await connection.write_bytes(view_bytes(std::string_view("HTTP/1.1 100 Continue\r\n\r\n")));
-      }
-      parser.eager(true);
-      if (!co_await read_message(connection, parser, input)) co_return;
+      RequestBudget::Lease lease = co_await read_body(connection, parser, input);
+      if (!lease) co_return;
 
       connection.set_phase(ConnectionPhase::kHandling);
       const bool is_persistent = parser.keep_alive();
@@ -141,8 +138,52 @@ struct HttpServer::State {
     }
   }
 
-  // Reads the header, or the body too if `parser` is eager. Returns false if the connection must be closed.
-  Awaitable<bool> read_message(ServerConnection& connection, Parser& parser, std::string& input) const {
+  // Returns the lease of the body's memory, or null if the connection must be closed.
+  Awaitable<RequestBudget::Lease> read_body(ServerConnection& connection, Parser& parser, std::string& input) {
+    if (!co_await admit_body(connection, parser.content_length().value_or(0))) co_return nullptr;
+    // A chunked body counts as small until it is not, then as the largest until its end, and then at its size.
+    const size_t initial_size =
+        parser.chunked() ? RequestBudget::kMaxSmallRequestBytes : parser.content_length().value_or(0);
+    RequestBudget::Lease lease = co_await acquire_body_lease(connection, initial_size);
+    if (!lease) co_return nullptr;
+    if (boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+      co_await connection.write_bytes(view_bytes(std::string_view("HTTP/1.1 100 Continue\r\n\r\n")));
+    }
+    parser.eager(true);
+    if (!co_await read_message(connection, parser, input, initial_size)) co_return nullptr;
+    const std::string& body = parser.get().body();
+    if (body.size() > initial_size) {
+      lease.reset();
+      lease = co_await acquire_body_lease(connection, parser.is_done() ? body.size() : max_body_bytes);
+      if (!lease) co_return nullptr;
+    }
+    while (!parser.is_done()) {
+      if (!co_await read_message(connection, parser, input, 2 * body.size())) co_return nullptr;
+      if (!co_await admit_body(connection, body.size())) co_return nullptr;
+    }
+    body_budget.shrink_lease(lease, body.size());
+    co_return lease;
+  }
+
+  // Refuses the request and returns null after kBodyMemoryTimeout.
+  Awaitable<RequestBudget::Lease> acquire_body_lease(ServerConnection& connection, size_t size) {
+    connection.set_phase(ConnectionPhase::kHandling);
+    const Duration timeout = evaluate_failpoint("http.expire_body_wait") ? Duration() : kBodyMemoryTimeout;
+    RequestBudget::Lease lease = co_await body_budget.acquire_lease(
+        connection.get_loop(), std::min(size, max_lease_bytes), Clock::now() + timeout);
+    connection.set_phase(ConnectionPhase::kReceiving);
+    if (!lease) {
+      const Error error(ErrorCode::kUnavailable,
+                        "other requests hold the memory for request bodies; repeat this one later");
+      co_await refuse_request(connection, create_error_response(error));
+    }
+    co_return lease;
+  }
+
+  // Reads the header. If `parser` is eager, reads the body until it ends or exceeds `stop_bytes`. Returns false if the
+  // connection must be closed.
+  Awaitable<bool> read_message(ServerConnection& connection, Parser& parser, std::string& input,
+                               size_t stop_bytes = 0) const {
     while (true) {
       auto error = feed_parser(parser, input);
       if (std::distance(parser.get().begin(), parser.get().end()) > kMaxFieldCount) error = http::error::header_limit;
@@ -157,9 +198,10 @@ struct HttpServer::State {
         co_return false;
       }
       if (parser.eager() ? parser.is_done() : parser.is_header_done()) co_return true;
+      if (parser.get().body().size() > stop_bytes) co_return true;
       if (input.size() > kMaxHeaderBytes) co_return false;  // An unterminated chunk header.
       const MutableByteSpan scratch = connection.get_loop().get_scratch();
-      const size_t size = co_await connection.read_some(parser.eager() ? scratch : scratch.first(4 * kKiB));
+      const size_t size = co_await connection.read_some(stop_bytes > 4 * kKiB ? scratch : scratch.first(4 * kKiB));
       if (size == 0) co_return false;
       input += view_text(scratch.first(size));
     }

@@ -6,7 +6,6 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kMaxSmallRequestBytes = 2 * kKiB;
 constexpr size_t kSmallRequestMarginBytes = 64 * kKiB;
 // What a queued request holds besides its bytes.
 constexpr size_t kRequestOverheadBytes = 384;
@@ -23,20 +22,40 @@ bool RequestBudget::has_space(size_t size) const {
   return leased_bytes_ == 0 || leased_bytes_ + size <= limit_bytes_ + margin_bytes;
 }
 
-Awaitable<RequestBudget::Lease> RequestBudget::acquire_lease(EventLoop& loop, size_t size) {
+Awaitable<RequestBudget::Lease> RequestBudget::acquire_lease(EventLoop& loop, size_t size, Clock::time_point deadline) {
   size = std::min(size, limit_bytes_);
   std::shared_ptr<asio::steady_timer> timer;
   {
     const std::scoped_lock lock(mutex_);
-    if (has_space(size) && (waiters_.empty() || size <= kMaxSmallRequestBytes)) {
+    if (has_space(size) && (waiters_.empty() || size <= max_overtaking_bytes_)) {
       leased_bytes_ += size;
     } else {
-      timer = std::make_shared<asio::steady_timer>(loop.get_context(), Clock::time_point::max());
+      timer = std::make_shared<asio::steady_timer>(loop.get_context(), deadline);
       waiters_.push_back({size, loop.get_handle(), timer});
     }
   }
-  if (timer) co_await timer->async_wait(asio::as_tuple);
-  co_return Lease(nullptr, [this, size](void*) { release_bytes(size); });
+  if (timer) {
+    co_await timer->async_wait(asio::as_tuple);
+    if (try_remove_waiter(timer)) {
+      release_bytes(0);  // Grants the requests that it has held back.
+      co_return nullptr;
+    }
+  }
+  co_return Lease(new size_t(size), [this](const size_t* leased_size) {
+    release_bytes(*leased_size);
+    delete leased_size;
+  });
+}
+
+bool RequestBudget::try_remove_waiter(const std::shared_ptr<asio::steady_timer>& timer) {
+  const std::scoped_lock lock(mutex_);
+  return std::erase_if(waiters_, [&](const Waiter& waiter) {
+           return !waiter.timer.owner_before(timer) && !timer.owner_before(waiter.timer);
+         }) > 0;
+}
+
+void RequestBudget::shrink_lease(const Lease& lease, size_t size) {
+  if (size < *lease) release_bytes(std::exchange(*lease, size) - size);
 }
 
 Awaitable<std::shared_ptr<uint8_t[]>> RequestBudget::acquire_buffer(EventLoop& loop, size_t size) {
@@ -70,12 +89,16 @@ void RequestBudget::return_buffer(Buffer buffer) {
 void RequestBudget::release_bytes(size_t size) {
   const std::scoped_lock lock(mutex_);
   leased_bytes_ -= size;
-  for (; !waiters_.empty() && has_space(waiters_.front().size); waiters_.pop_front()) {
-    const Waiter& waiter = waiters_.front();
-    leased_bytes_ += waiter.size;
-    waiter.loop->post_function([weak_timer = waiter.timer] {
+  for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
+    if (!has_space(waiter->size) || (waiter != waiters_.begin() && waiter->size > max_overtaking_bytes_)) {
+      ++waiter;
+      continue;
+    }
+    leased_bytes_ += waiter->size;
+    waiter->loop->post_function([weak_timer = waiter->timer] {
       if (const auto timer = weak_timer.lock()) timer->cancel();
     });
+    waiter = waiters_.erase(waiter);
   }
 }
 

@@ -12,11 +12,17 @@ namespace tercet {
 class RequestBudget {
  public:
   // Releases its bytes when destroyed.
-  using Lease = std::shared_ptr<void>;
+  using Lease = std::shared_ptr<size_t>;
 
-  explicit RequestBudget(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
-  // A request above the limit proceeds when it is the only one.
-  Awaitable<Lease> acquire_lease(EventLoop& loop, size_t size);
+  static constexpr size_t kMaxSmallRequestBytes = 2 * kKiB;
+
+  // A request of at most `max_overtaking_bytes` proceeds as soon as it fits, also before earlier ones.
+  explicit RequestBudget(size_t limit_bytes, size_t max_overtaking_bytes = 0)
+      : limit_bytes_(limit_bytes), max_overtaking_bytes_(std::max(max_overtaking_bytes, kMaxSmallRequestBytes)) {}
+  // A request above the limit proceeds when it is the only one. Returns null at `deadline`.
+  Awaitable<Lease> acquire_lease(EventLoop& loop, size_t size, Clock::time_point deadline = Clock::time_point::max());
+  // Releases the bytes above `size`.
+  void shrink_lease(const Lease& lease, size_t size);
   // Leases `size` bytes and returns them, uninitialized. Large buffers are reused while the limit has room for them,
   // which saves a page fault per 4 KiB of an ingest.
   Awaitable<std::shared_ptr<uint8_t[]>> acquire_buffer(EventLoop& loop, size_t size);
@@ -36,9 +42,12 @@ class RequestBudget {
   Buffer take_buffer(size_t size);
   void return_buffer(Buffer buffer);
   bool has_space(size_t size) const;
+  // Returns false if the waiter's bytes have been granted.
+  bool try_remove_waiter(const std::shared_ptr<asio::steady_timer>& timer);
   void release_bytes(size_t size);
 
   size_t limit_bytes_;
+  size_t max_overtaking_bytes_;
   std::mutex mutex_;
   size_t leased_bytes_ = 0;
   std::deque<Waiter> waiters_;

@@ -274,7 +274,7 @@ bool AdmissionQueue::try_reserve_part_bytes(TaskId id, int64_t size) {
   entry.part_bytes -= size - excess_size;
   entry.lent_part_bytes -= std::min(entry.lent_part_bytes, excess_size);
   entry.open_part_bytes += size;
-  if (reserved_part_bytes_ == 0) part_batch_id_ = entry.batch_id;
+  part_batch_id_ = reserved_part_bytes_ == 0 || part_batch_id_ == entry.batch_id ? entry.batch_id : "";
   reserved_part_bytes_ += size;
   return true;
 }

@@ -93,7 +93,7 @@ class AdmissionQueue {
 
   int64_t task_bytes_;
   int64_t reserved_part_bytes_ = 0;  // Of the main pool.
-  std::string part_batch_id_;        // The batch that has held part memory the longest.
+  std::string part_batch_id_;        // Of the reserved parts. Empty if they can belong to several batches.
   Clock::time_point last_removal_time_;
   bool is_last_scan_a_window_ = false;
   Pool main_pool_;

@@ -250,8 +250,10 @@ void rebalance_round(TaskGraph& graph, const Stage& stage) {
     if (!task->has_started()) {
       // A queued recovery preempts readers after a delay, which every recall would start again.
       if (stage.is_recovery() || stage.get_recent_samples().empty()) continue;
-      if (task->is_recalled || convert_to_seconds(graph.get_time().now - task->assign_time) < max_queue_seconds)
-        continue;
+      // A worker makes room for a task only after it has waited, so each recall doubles the time until the next.
+      const double queue_seconds =
+          std::ldexp(max_queue_seconds, static_cast<int>(stage.get_recall_count(task->get_units()[0])));
+      if (task->is_recalled || convert_to_seconds(graph.get_time().now - task->assign_time) < queue_seconds) continue;
       graph.recall_task(*task);
       ++recall_count;
     } else if (((is_median_reliable && !stage.is_retry_budget_low()) || needs_backup_after_stop(graph, *task)) &&

@@ -39,7 +39,13 @@ class Stage {
   UsageMeter& get_meter() { return meter_; }
   void record_backup() { ++backup_count_; }
   void record_repeated_task() { ++repeated_task_count_; }
-  void record_recall() { ++recall_count_; }
+  void record_recall(uint32_t task_index) {
+    ++recall_count_;
+    ++task_recall_counts_[task_index];
+  }
+  uint32_t get_recall_count(uint32_t task_index) const {
+    return task_recall_counts_.contains(task_index) ? task_recall_counts_.at(task_index) : 0;
+  }
   void record_preemption() { ++preemption_count_; }
   void record_damaged_output(WorkerId worker) { ++damaged_output_counts_[worker]; }
   void set_part_state(StagePartIndex index, PartDelivery state);
@@ -143,6 +149,7 @@ class Stage {
   std::deque<AttemptSample> samples_;
   size_t backup_count_ = 0;
   size_t recall_count_ = 0;
+  std::map<uint32_t, uint32_t> task_recall_counts_;
   size_t preemption_count_ = 0;
   std::map<AttemptId, std::vector<PartitionRange>> omissions_;
   bool has_started_ = false;

@@ -97,7 +97,7 @@ void TaskGraph::mark_straggler(const ScheduledTask& task) {
 }
 
 void TaskGraph::recall_task(const ScheduledTask& task) {
-  get_mutable(task.get_first_stage()).record_recall();
+  get_mutable(task.get_first_stage()).record_recall(task.get_units()[0]);
   tasks_.find_task(task.id)->is_recalled = true;
   send_command(task.worker, AttemptCommand{task.id, AttemptAction::kRecall});
 }
