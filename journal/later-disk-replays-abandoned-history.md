@@ -1,0 +1,14 @@
+# A disk from after a backup brings the abandoned history back
+
+**Found by** the operations tester (a model).
+
+**Symptom.** Disks are added after a backup, the backup is restored, and the same disks are added again. The leader stops serving and
+advises `cluster recover`, which advises `--force`. That installs the abandoned history: a dataset that was dropped there is dropped
+again, with an ingest that was acknowledged after the restore. The restore procedure says to erase later hosts, but not later disks.
+
+**Cause.** A restore keeps the cluster's ID and generation, so `identity` accepts the disk. `MirroredCommitLog::find_newest_mirror` orders
+a worker's disks by generation and index, without comparing their histories. One later disk thus outranks all restored ones.
+
+**Test.** `open_operations_finds: disks_from_after_a_backup_do_not_replace_the_restored_history`.
+
+**Open.**

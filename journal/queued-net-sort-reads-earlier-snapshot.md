@@ -1,0 +1,13 @@
+# An expiry of a link log fails after it has waited for another removal
+
+**Found by** the operations tester (a model).
+
+**Symptom.** `dataset delete` and `dataset expire` of a link log start together. In 47 of 80 attempts, the expiry exits with status 1:
+"records of dataset "links" were removed after sequence=5; compact it again". `compact --net` does the same. A repeat succeeds.
+
+**Cause.** A queued operation starts once the previous change is applied. `CatalogService::wait_for_snapshot_sequence` gives its net sort the
+durable sequence, which still precedes that change, so `import_net_records` refuses the output.
+
+**Test.** `open_operations_finds: expiry_of_a_link_log_succeeds_beside_a_deletion`. It is not strict, since it depends on a race.
+
+**Open.**

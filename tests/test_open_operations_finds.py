@@ -1,0 +1,138 @@
+"""Expected failures for open bugs in the operator's tools. Each has a file in journal/."""
+
+import shutil
+import subprocess
+import time
+
+import pytest
+from support.cluster import TERCET_PROGRAM
+from support.links import ingest_links
+from support.roles import create_role_client
+from support.storage import build_sort_job, generate_rows, ingest_rows
+
+OPTIONS = ["--memory", "64MiB", "--threads", 1, "--coordinators", 1]
+NEXT_PROGRAM = TERCET_PROGRAM.parents[1] / "next/bin/tercet"
+
+
+def mark_open_bug(reason, is_strict=True):
+    return pytest.mark.xfail(strict=is_strict, raises=AssertionError, reason=reason)
+
+
+def start_hosts(deployment, numbers):
+    for number in numbers:
+        deployment.start_host(number)
+    deployment.run_command("cluster", "wait")
+
+
+def list_serving_workers(cluster):
+    return [worker for worker in cluster.list_processes("worker") if not worker["is_draining"]]
+
+
+def copy_directory(source_directory, target_directory):
+    subprocess.run(["cp", "-aLT", source_directory, target_directory], check=True)
+
+
+def restore_directory(backup_directory, directory):
+    shutil.rmtree(directory)
+    copy_directory(backup_directory, directory)
+
+
+@mark_open_bug("`cluster wait` trusts the leader's outdated view of a remote worker")
+def test_wait_fails_just_after_a_remote_worker_has_stopped(deployment):
+    deployment.run_init("123", *OPTIONS)
+    start_hosts(deployment, [1, 2, 3])
+    # Extends the 0.3 s in which the leader expects a worker to reconnect, so that the load of the host does not matter.
+    control_host = deployment.hosts[1]
+    control_host.wait_for_failpoint(control_host.set_failpoint("membership.extend_timeout", "once enable"))
+    control_host.set_failpoint("membership.extend_timeout", "enable")
+    deployment.hosts[3].run_command("cluster", "stop", "worker-2")
+    assert deployment.run_command("cluster", "wait", "--timeout", 2, expected_status=None).returncode == 1
+
+
+@mark_open_bug("a worker reports the commit records of a disk that was added after the backup")
+def test_disks_from_after_a_backup_do_not_replace_the_restored_history(start_cluster):
+    cluster = start_cluster(options=["--disks", 2])
+    ingest_rows(cluster, "t", generate_rows(100, 0))
+    cluster.stop_cluster()
+    copy_directory(cluster.cluster_directory, backup_directory := cluster.create_path())
+    cluster.run_command("cluster", "up", "--disks", 3)
+    for seed in range(1, 21):
+        ingest_rows(cluster, "t", generate_rows(10, seed))
+    cluster.run_command("dataset", "drop", "t")
+    cluster.stop_cluster()
+    later_disks = {path: path.rename(cluster.create_path()) for path in cluster.cluster_directory.glob("data/*/disk-2")}
+    restore_directory(backup_directory, cluster.cluster_directory)
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "t", generate_rows(200, 100))
+    cluster.stop_cluster()
+    for path, saved_path in later_disks.items():
+        saved_path.rename(path)
+    cluster.run_command("cluster", "up", "--disks", 3, expected_status=None)
+    if cluster.run_command("cluster", "recover", expected_status=None).returncode != 0:
+        cluster.run_command("cluster", "recover", "--force")
+    assert [dataset["record_count"] for dataset in cluster.run_json("dataset", "list")["datasets"]] == [300]
+
+
+@mark_open_bug("the check of the remaining machines and the drain are not atomic", is_strict=False)
+def test_concurrent_decommissions_leave_two_machines(start_cluster):
+    cluster = start_cluster()
+    ingest_rows(cluster, "t", generate_rows(100, 0))
+    cluster.wait_until_healthy()
+    cluster.pause_process("metadata-0")  # The first drain waits for etcd while the second is checked.
+    commands = [cluster.start_command("cluster", "decommission", f"worker-{index}") for index in range(2)]
+    time.sleep(1)
+    cluster.resume_process("metadata-0")
+    for command in commands:
+        cluster.finish_command(command, expected_status=None)
+    assert len(list_serving_workers(cluster)) >= 2
+
+
+@mark_open_bug("the check of the remaining racks counts draining workers")
+def test_successive_drains_leave_three_racks(deployment):
+    deployment.run_init(["1 rack=a", "2 rack=a", "3 rack=b", "4 rack=c"], *OPTIONS)
+    start_hosts(deployment, [1, 2, 3, 4])
+    ingest_rows(deployment, "t", generate_rows(100, 0))
+    deployment.run_command("cluster", "decommission", "worker-0")
+    deployment.run_command("cluster", "decommission", "worker-1", expected_status=None)
+    assert {worker["rack"] for worker in list_serving_workers(deployment)} == {"a", "b", "c"}
+
+
+@mark_open_bug("a restore undoes later revocations without a message")
+def test_restore_refuses_or_names_a_token_that_was_revoked_after_the_backup(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    client = create_role_client(cluster, "admin", "former-operator")
+    cluster.stop_cluster()
+    copy_directory(cluster.cluster_directory, backup_directory := cluster.create_path())
+    cluster.run_command("cluster", "up")
+    cluster.run_command("token", "revoke", client.token_name)
+    cluster.stop_cluster()
+    restore_directory(backup_directory, cluster.cluster_directory)
+    start_message = cluster.run_command("cluster", "up").stderr
+    exit_status = client.run_command("dataset", "list", expected_status=None).returncode
+    assert exit_status == 1 or client.token_name in start_message
+
+
+@mark_open_bug("a queued net sort reads the snapshot before the preceding change", is_strict=False)
+def test_expiry_of_a_link_log_succeeds_beside_a_deletion(start_cluster):
+    cluster = start_cluster()
+    ingest_links(cluster, "links", [(day, day, day + 1, 1) for day in range(30)])
+    for day in range(2, 22):
+        deletion = cluster.start_command("dataset", "delete", "links", "--where", f"src_device = {day}")
+        expiry = cluster.run_command(
+            "dataset", "expire", "links", "--before", f"1970-01-{day:02}", expected_status=None
+        )
+        cluster.finish_command(deletion)
+        assert expiry.returncode == 0, expiry.stderr
+
+
+@mark_open_bug("an old client takes an undecodable response for a failed worker")
+def test_export_by_an_old_client_succeeds_or_names_the_version(start_cluster):
+    cluster = start_cluster()
+    ingest_rows(cluster, "t", generate_rows(100, 0))
+    cluster.program = NEXT_PROGRAM
+    cluster.run_command("cluster", "restart")
+    cluster.run_command("cluster", "finalize")
+    cluster.program = TERCET_PROGRAM
+    manifest_path = cluster.write_json({"jobs": [build_sort_job("t")]})
+    result = cluster.run_command("run", manifest_path, "--output", cluster.create_path(), expected_status=None)
+    assert result.returncode == 0 or "version" in result.stdout + result.stderr, result.stdout
