@@ -5,9 +5,11 @@
 **Symptom.** Disks are added after a backup, the backup is restored, and the same disks are added again. The leader stops serving and
 advises `cluster recover`, which advises `--force`. That installs the abandoned history: a dataset that was dropped there is dropped
 again, with an ingest that was acknowledged after the restore. The restore procedure says to erase later hosts, but not later disks.
+If the abandoned history has its own checkpoint, removing the disks again does not help, and `cluster recover` loses the data without `--force`.
 
 **Cause.** A restore keeps the cluster's ID and generation, so `identity` accepts the disk. `MirroredCommitLog::find_newest_mirror` orders
-a worker's disks by generation and index, without comparing their histories. One later disk thus outranks all restored ones.
+a worker's disks by generation and index, without comparing their histories. One later disk thus outranks all restored ones,
+and `describe_history` copies its records over theirs.
 
 **Test.** `open_operations_finds: disks_from_after_a_backup_do_not_replace_the_restored_history`.
 
