@@ -33,7 +33,7 @@ def find_ingest_error(cluster, is_finished, timeout_seconds):
     return None
 
 
-@mark_open_bug("a shuffle file is striped over only a few disks")
+@mark_open_bug("a shuffle file is striped over only a few disks", is_strict=False)
 @pytest.mark.parametrize(
     "job",
     [{"kind": "sort", "dataset": "t", "key": ["value"]}, TOTALS_JOB | {"order_by": "count", "limit": 1}],

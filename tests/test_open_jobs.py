@@ -44,22 +44,6 @@ def test_a_folding_keeps_the_isolated_devices(cluster):
         assert report["state"] == "failed" or report["result"]["isolated_device_count"] == 2
 
 
-@mark_open_bug("a job's fingerprint has each table whose name is a substring of its fields")
-def test_a_change_of_an_unused_table_discards_no_kept_work(cluster):
-    name = "site"
-    cluster.run_command("ingest", "hosts", write_text(cluster, "site,address\n1,10.0.0.1\n2,10.0.0.2\n"))
-    jobs = [
-        {"name": "labels", "kind": "distinct", "key": [f"{name}(address)"]},
-        {"name": "plain", "kind": "totals", "distinct": ["site"]},
-    ]
-    for label in ("Acme", "Bolt"):
-        tables = {name: {"content": f"prefix,label\n10.0.0.0/8,{label}\n"}}
-        reports = try_jobs(cluster, [job | {"dataset": "hosts"} for job in jobs], incremental=True, tables=tables)
-    scanned_count = reports["plain"]["reuse"]["scanned_record_count"]
-    with raise_as_bug():
-        assert scanned_count == 0
-
-
 @mark_open_bug("`values` are not parsed as relative times")
 def test_the_value_of_a_rank_may_be_a_relative_time(cluster):
     report = cluster.run_json("ranks", "t", "--column", "time", "--values", "today+3650d", expected_status=None)

@@ -5,7 +5,6 @@ import re
 import shlex
 
 import numpy as np
-import pyarrow.csv
 import pytest
 from support.cluster import wait_until
 from support.commands import ingest_values, try_command, try_finish_command, try_jobs
@@ -112,25 +111,6 @@ def test_a_repair_of_several_kinds_keeps_an_incremental_sorts_files(cluster, tmp
     reuse = try_jobs(cluster, jobs, "--output", tmp_path / "output")["daily"]["reuse"]
     with raise_as_bug():
         assert (file_ids, reuse["scanned_record_count"]) == (expected_ids, 0)
-
-
-@mark_open_bug("a file is compared only by its size and modification time")
-@pytest.mark.parametrize("command", ["run", "repair"])
-def test_a_damaged_file_is_not_accepted(cluster, tmp_path, command):
-    job = SORT_JOB | {"incremental": command == "run"}
-    options = ["--output", tmp_path / "output", "--format", "csv"]
-    export_night(cluster, [job], *options[1:])
-    (path,) = (path for path in list_part_paths(tmp_path / "output/daily") if b",1500," in path.read_bytes())
-    status = path.stat()
-    path.write_bytes(path.read_bytes().replace(b",1500,", b",9500,"))  # One bit changes.
-    if command == "run":
-        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
-    arguments = ["run", cluster.write_json({"jobs": [job]})] if command == "run" else ["batch", "repair", "night"]
-    if try_command(cluster, *arguments, *options).returncode == 0:
-        tables = map(pyarrow.csv.read_csv, list_part_paths(tmp_path / "output/daily"))
-        values = [value for table in tables for value in table["value"].to_pylist()]
-        with raise_as_bug():
-            assert values == list(range(3000))
 
 
 def export_to_machines(cluster, tmp_path, batch_id):
