@@ -1,0 +1,126 @@
+"""Open bugs of the clients. Each test fails on its last assertion, which a refusal of the input also satisfies."""
+
+import contextlib
+import http.client
+import http.server
+import json
+import threading
+import urllib.parse
+from datetime import UTC, date, datetime
+
+import pandas as pd
+import pyarrow as pa
+import pytest
+from support.cluster import TERCET_PROGRAM
+from support.dry_run import preview_input
+from support.minio import Minio, set_aws_environment
+from tercet import Client, TercetError
+
+from bench.minio import BUCKET
+
+
+@pytest.fixture
+def client(cluster):
+    return Client(cluster.cluster_directory, TERCET_PROGRAM)
+
+
+@pytest.fixture
+def minio(tmp_path, monkeypatch):
+    minio = Minio(tmp_path)
+    set_aws_environment(monkeypatch, minio.address)
+    try:
+        minio.start_server()
+        yield minio
+    finally:
+        minio.kill_server()
+        minio.reservation.close()
+
+
+@contextlib.contextmanager
+def run_prefix_policy_proxy(address, allowed_prefix):
+    """Yield an endpoint that denies each listing outside `allowed_prefix`, as an s3:prefix condition does."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def forward_request(self):
+            query = dict(urllib.parse.parse_qsl(urllib.parse.urlsplit(self.path).query))
+            if "list-type" in query and not query.get("prefix", "").startswith(allowed_prefix):
+                status, headers, content = 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
+            else:
+                with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+                    connection.request(self.command, self.path, headers=dict(self.headers))
+                    response = connection.getresponse()
+                    status, headers, content = response.status, dict(response.getheaders()), response.read()
+            self.send_response_only(status)
+            headers.pop("Transfer-Encoding", None)
+            for name, value in ({"Content-Length": len(content)} | headers).items():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(b"" if self.command == "HEAD" else content)
+
+    for method in ["GET", "HEAD"]:
+        setattr(Handler, f"do_{method}", Handler.forward_request)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def try_ingest_column(client, ingest, dataset, source, column, **options):
+    """Return the stored values of `column` in ascending order, or None if `ingest` refuses `source`."""
+    try:
+        ingest(dataset, source, **options)
+    except ValueError:
+        return None
+    except TercetError as error:
+        if error.code != "invalid_input":
+            raise
+        return None
+    report = client.run_query({"kind": "sort", "dataset": dataset, "key": [column]})
+    return [row[column] for row in report["result"]["rows"]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every batch is read with the stream's declared schema")
+def test_a_batch_with_another_type_than_its_stream_keeps_its_values(client):
+    batches = [pa.record_batch({"number": [1, 2]}), pa.record_batch({"number": [3.0, 4.0]})]
+    reader = pa.RecordBatchReader.from_batches(batches[0].schema, iter(batches))
+    assert try_ingest_column(client, client.ingest_table, "stream", reader, "number") in (None, [1, 2, 3, 4])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an object column gets the type of its first value")
+@pytest.mark.parametrize(
+    ("dataset", "values"),
+    [
+        ("zones", [datetime(2026, 1, 5), datetime(2026, 1, 5, 12, tzinfo=UTC)]),
+        ("dates", [date(2026, 1, 5), datetime(2026, 1, 5, 13)]),
+    ],
+)
+def test_time_objects_of_several_kinds_keep_their_values(client, dataset, values):
+    frame = pd.DataFrame({"time": pd.Series(values, dtype=object)})
+    times = try_ingest_column(client, client.ingest_table, dataset, frame, "time", timezone="+01:00")
+    assert times in (None, ["2026-01-04T23:00:00.000Z", "2026-01-05T12:00:00.000Z"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the keys of the first 256 KiB override a directory")
+def test_a_late_json_key_overrides_the_field_of_its_directory(tmp_path):
+    path = tmp_path / "sign=1/rows.json"
+    path.parent.mkdir()
+    # Nine records exceed 256 KiB, so the preview's tenth record is the first with the key.
+    path.write_text(('{"number": 1' + " " * 40_000 + "}\n") * 9 + '{"number": 1, "sign": -1}\n')
+    document = preview_input(path)
+    assert "error" in document or document["records"][-1] == {"number": 1, "sign": -1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a denied listing of _delta_log counts as an empty one")
+def test_a_denied_listing_of_a_delta_log_admits_no_removed_file(client, minio, monkeypatch):
+    url = f"s3://{BUCKET}/table"
+    minio.write_object(f"{url}/site=a/removed.json", b'{"number": 1}\n')
+    minio.write_object(f"{url}/site=a/current.json", b'{"number": 2}\n')
+    actions = [{"protocol": {"minReaderVersion": 1}}, {"add": {"path": "site=a/current.json"}}]
+    minio.write_object(f"{url}/_delta_log/{0:020}.json", "\n".join(map(json.dumps, actions)).encode())
+    with run_prefix_policy_proxy(minio.address, "table/site=a/") as endpoint:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
+        # Unlike the cluster's commands, the client inherits the current environment, which has the endpoint.
+        numbers = try_ingest_column(client, client.ingest_files, "delta", f"{url}/site=a", "number")
+    assert numbers in (None, [2])
