@@ -1,17 +1,20 @@
-"""Open bugs of the clients. Each test fails on its last assertion, which a refusal of the input also satisfies."""
+"""Open bugs of the clients. Each test fails on its last assertion. A refusal satisfies the tests of wrong values."""
 
 import contextlib
 import http.client
 import http.server
 import json
+import re
 import threading
 import urllib.parse
 from datetime import UTC, date, datetime
+from pathlib import Path
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
-from support.cluster import TERCET_PROGRAM
+from support.cluster import TERCET_PROGRAM, is_sanitized_build, wait_until
 from support.dry_run import preview_input
 from support.minio import Minio, set_aws_environment
 from tercet import Client, TercetError
@@ -65,6 +68,19 @@ def run_prefix_policy_proxy(address, allowed_prefix):
             yield f"http://127.0.0.1:{server.server_port}"
         finally:
             server.shutdown()
+
+
+def measure_peak_kibibytes(process):
+    """Return the last VmHWM of `process` before it ends."""
+    peaks = [0]
+
+    def has_ended():
+        with contextlib.suppress(OSError):
+            peaks.extend(map(int, re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())))
+        return process.poll() is not None
+
+    wait_until(has_ended, "the command ends")
+    return max(peaks)
 
 
 def try_ingest_column(client, ingest, dataset, source, column, **options):
@@ -124,3 +140,34 @@ def test_a_denied_listing_of_a_delta_log_admits_no_removed_file(client, minio, m
         # Unlike the cluster's commands, the client inherits the current environment, which has the endpoint.
         numbers = try_ingest_column(client, client.ingest_files, "delta", f"{url}/site=a", "number")
     assert numbers in (None, [2])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="tolist() turns timedelta64[ns] into plain integers")
+def test_a_numpy_duration_is_ranked_in_the_unit_of_its_column(client):
+    frame = pd.DataFrame({"duration_ms": pd.to_timedelta([1, 2, 3, 4], unit="s").as_unit("ns")})
+    client.ingest_table("durations", frame)
+    job = {"kind": "ranks", "dataset": "durations", "column": "duration_ms"}
+    try:
+        report = client.run_query(job | {"values": frame["duration_ms"].to_numpy()[1:2]})
+    except (TypeError, ValueError):
+        return
+    assert report["state"] == "failed" or report["result"]["ranks"] == [{"less": 1, "equal": 1}]
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer adds memory")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="overlapping merges each exceed a task's 22 MiB")
+def test_merges_in_a_bucket_keep_the_client_under_512_mib(minio, start_cluster):
+    cluster = start_cluster(memory="512MiB")  # Its environment has the endpoint of `minio`.
+    generator = np.random.default_rng(1)
+    options = ["--key", "time", "--partition-by", "time/1d", "--incremental", "--output", f"s3://{BUCKET}/export"]
+    for row_count in [2_400_000, 240_000]:
+        times = 1_767_225_600_000 + generator.integers(16 * 86_400_000, size=row_count)
+        columns = {"time": pa.array(times, pa.timestamp("ms", "UTC"))}
+        columns |= {f"random_{index}": generator.integers(1 << 63, size=row_count) for index in range(4)}
+        values = generator.integers(1 << 63, size=1 << 16)
+        columns |= {f"repeated_{index}": values[generator.zipf(1.1, row_count) % len(values)] for index in range(10)}
+        cluster.run_command("ingest", "events", cluster.write_table(pa.table(columns)))
+        process = cluster.start_command("sort", "events", *options)
+        peak_kibibytes = measure_peak_kibibytes(process)
+        cluster.finish_command(process)
+    assert peak_kibibytes < 512 << 10

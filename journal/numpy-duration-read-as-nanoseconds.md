@@ -1,0 +1,11 @@
+# A NumPy duration in a manifest becomes nanoseconds (Open)
+
+**Found by** the clients tester (a model).
+
+**How it shows.** An ingest converts a pandas timedelta column `duration_ms` to milliseconds. With values of the same column as a NumPy array,
+a `ranks` job succeeds, but ranks 2 s as 2,000,000,000 ms.
+
+**Cause.** `_convert_numpy_value` calls `tolist()`, which returns plain integers for `timedelta64[ns]`. A value in milliseconds raises
+`TypeError`, and the leader refuses the integers of `datetime64[ns]` as Unix nanoseconds.
+
+**Test.** `test_a_numpy_duration_is_ranked_in_the_unit_of_its_column` in `tests/test_open_client_finds.py` is an expected failure.
