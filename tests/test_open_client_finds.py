@@ -7,6 +7,7 @@ import json
 import re
 import threading
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, date, datetime
 from pathlib import Path
 
@@ -40,14 +41,14 @@ def minio(tmp_path, monkeypatch):
 
 
 @contextlib.contextmanager
-def run_prefix_policy_proxy(address, allowed_prefix):
-    """Yield an endpoint that denies each listing outside `allowed_prefix`, as an s3:prefix condition does."""
+def run_listing_proxy(address, choose_response):
+    """Yield an endpoint that answers a listing with the status and body of `choose_response(query)`, unless None."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def forward_request(self):
             query = dict(urllib.parse.parse_qsl(urllib.parse.urlsplit(self.path).query))
-            if "list-type" in query and not query.get("prefix", "").startswith(allowed_prefix):
-                status, headers, content = 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
+            if "list-type" in query and (replacement := choose_response(query)):
+                (status, content), headers = replacement, {}
             else:
                 with contextlib.closing(http.client.HTTPConnection(address)) as connection:
                     connection.request(self.command, self.path, headers=dict(self.headers))
@@ -62,7 +63,11 @@ def run_prefix_policy_proxy(address, allowed_prefix):
 
     for method in ["GET", "HEAD"]:
         setattr(Handler, f"do_{method}", Handler.forward_request)
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+
+    class Server(http.server.ThreadingHTTPServer):
+        request_queue_size = 128
+
+    with Server(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever).start()
         try:
             yield f"http://127.0.0.1:{server.server_port}"
@@ -90,7 +95,7 @@ def try_ingest_column(client, ingest, dataset, source, column, **options):
     except ValueError:
         return None
     except TercetError as error:
-        if error.code != "invalid_input":
+        if error.code not in ("invalid_input", "io"):
             raise
         return None
     report = client.run_query({"kind": "sort", "dataset": dataset, "key": [column]})
@@ -135,7 +140,12 @@ def test_a_denied_listing_of_a_delta_log_admits_no_removed_file(client, minio, m
     minio.write_object(f"{url}/site=a/current.json", b'{"number": 2}\n')
     actions = [{"protocol": {"minReaderVersion": 1}}, {"add": {"path": "site=a/current.json"}}]
     minio.write_object(f"{url}/_delta_log/{0:020}.json", "\n".join(map(json.dumps, actions)).encode())
-    with run_prefix_policy_proxy(minio.address, "table/site=a/") as endpoint:
+
+    def apply_prefix_condition(query):
+        is_allowed = query.get("prefix", "").startswith("table/site=a/")
+        return None if is_allowed else (403, b"<Error><Code>AccessDenied</Code></Error>")
+
+    with run_listing_proxy(minio.address, apply_prefix_condition) as endpoint:
         monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
         # Unlike the cluster's commands, the client inherits the current environment, which has the endpoint.
         numbers = try_ingest_column(client, client.ingest_files, "delta", f"{url}/site=a", "number")
@@ -171,3 +181,21 @@ def test_merges_in_a_bucket_keep_the_client_under_512_mib(minio, start_cluster):
         peak_kibibytes = measure_peak_kibibytes(process)
         cluster.finish_command(process)
     assert peak_kibibytes < 512 << 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a response without a body counts as the last page")
+def test_an_empty_response_does_not_end_the_listing_of_an_ingest(client, minio, monkeypatch):
+    url, object_count, responses = f"s3://{BUCKET}/input", 1001, [(200, b"")]
+
+    def write_number(number):
+        minio.write_object(f"{url}/{number}.json", json.dumps({"number": number}).encode())
+
+    def empty_second_page(query):
+        return responses.pop() if responses and "continuation-token" in query else None
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(write_number, range(object_count)))
+    with run_listing_proxy(minio.address, empty_second_page) as endpoint:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
+        numbers = try_ingest_column(client, client.ingest_files, "pages", url, "number")
+    assert numbers is None or len(numbers) == object_count
