@@ -30,7 +30,7 @@ Scans are deferred only from 128 workers on, so that was simulated: 72 seeds wit
 
 - **A changed test hid an abort.** The grouped output of `test_disk_budget.py` went from 3.2 shuffles of free space to 2.5, because
   [3.2 had succeeded](size-probes.md). Here 2.7 was refused and 3.5 succeeded, but 2.9, 3.05 and 3.2 filled a disk and aborted. The job spills
-  9 MB, and the space checks omit spill files, which is a known issue. A case at 3.1 is now an expected failure. The other changed tests are as strict as before.
+  9 MB, and the space checks omit spill files, so the change hid an abort, and no expected failure was added (grouped-spills-fill-disks.md). The other changed tests are as strict as before.
 - **Two tests of `test_several_disks.py` assumed that worker-0 keeps its scan units.** A delay at `task.scan.before_start` made them fail. They now
   set `scan.skip_rebalancing`. A delay of 0.7 s exposed no such assumption in 88 other tests.
 - `scan_deferral.cpp` still read two experimental environment variables. They were removed.

@@ -1,4 +1,4 @@
-# `ingest_table` changes the times of an `object` column (Open)
+# `ingest_table` changes the times of an `object` column
 
 **Found by** the clients tester (a model).
 
@@ -9,4 +9,6 @@ In the other order, the zoneless times are read as UTC. After a `date`, every ti
 **Cause.** `convert_data_frame` leaves `object` columns to `pa.Table.from_pandas`, which takes the type and zone of the first value and
 coerces the others.
 
-**Test.** `test_time_objects_of_several_kinds_keep_their_values` in `tests/test_open_client_finds.py` is an expected failure.
+**Fix.** An `object` column that becomes a time column must have values of one type. Otherwise the client raises `ValueError`, which names it. That costs one pass over such a column.
+
+**Test.** `tests/test_python_values.py`.

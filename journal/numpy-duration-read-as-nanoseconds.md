@@ -1,4 +1,4 @@
-# A NumPy duration in a manifest becomes nanoseconds (Open)
+# A NumPy duration in a manifest becomes nanoseconds
 
 **Found by** the clients tester (a model).
 
@@ -8,4 +8,6 @@ a `ranks` job succeeds, but ranks 2 s as 2,000,000,000 ms.
 **Cause.** `_convert_numpy_value` calls `tolist()`, which returns plain integers for `timedelta64[ns]`. A value in milliseconds raises
 `TypeError`, and the leader refuses the integers of `datetime64[ns]` as Unix nanoseconds.
 
-**Test.** `test_a_numpy_duration_is_ranked_in_the_unit_of_its_column` in `tests/test_open_client_finds.py` is an expected failure.
+**Fix.** NumPy durations and times of every unit raise `TypeError`, since the client does not know the column's unit.
+
+**Test.** `tests/test_python_values.py`.

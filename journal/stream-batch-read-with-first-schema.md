@@ -1,4 +1,4 @@
-# `ingest_table` stores a batch's bytes under another type (Open)
+# `ingest_table` stores a batch's bytes under another type
 
 **Found by** the clients tester (a model).
 
@@ -7,7 +7,8 @@
 another order is stored with their values swapped.
 
 **Cause.** `Client.ingest_table` wraps its argument in `pa.RecordBatchReader.from_stream`. The C stream interface passes buffers without
-types, so every batch gets the declared schema, and the IPC writer's comparison of schemas cannot fail. A fix that iterates the caller's
-reader must not let `_run_command` suppress a `BrokenPipeError` of that reader.
+types, so every batch gets the declared schema, and the IPC writer's comparison of schemas cannot fail.
 
-**Test.** `test_a_batch_with_another_type_than_its_stream_keeps_its_values` in `tests/test_open_client_finds.py` is an expected failure.
+**Fix.** A `RecordBatchReader` is iterated directly, so the writer compares each batch's schema. Another producer's C stream cannot be checked.
+
+**Test.** `tests/test_python_values.py`.

@@ -1,11 +1,13 @@
 import contextlib
 import os
 import shutil
+import socket
 from pathlib import Path
 
 import pytest
 from support.cluster import Cluster
 from support.deployment import Deployment
+from support.minio import set_aws_environment
 
 pytest_plugins = ["support.scheduling"]
 module_clusters = []  # Those that the current module's tests share.
@@ -25,6 +27,15 @@ def manage_clusters(create_directory, clusters):
             return cluster
 
         yield start_cluster
+
+
+@pytest.fixture(scope="session", autouse=True)
+def confine_bucket_requests():
+    """Send the S3 requests of a test without its own server to a loopback port that refuses them."""
+    with socket.socket() as reservation, pytest.MonkeyPatch.context() as monkeypatch:
+        reservation.bind(("127.0.0.1", 0))
+        set_aws_environment(monkeypatch, f"127.0.0.1:{reservation.getsockname()[1]}")
+        yield
 
 
 @pytest.fixture

@@ -241,11 +241,30 @@ def test_filtered_totals_with_fewer_groups_than_their_sample_suggests_are_accept
     ("fields", "shuffle_count"),
     [
         ({"kind": "percentiles", "column": "value", "percentiles": [50], "rounds": 2, "where": "value > 1000"}, 0.1),
-        ({"kind": "totals", "group_by": ["value"]}, 2.5),
+        ({"kind": "totals", "group_by": ["value"]}, 3.2),
+        ({"kind": "percentiles", "group_by": ["value"], "column": "value", "percentiles": [10, 50, 90]}, 5),
+        (
+            {
+                "kind": "totals",
+                "group_by": ["value"],
+                "where": "value > 1000",
+                "order_by": "count",
+                "limit": 1,
+                "limit_per": ["value"],
+            },
+            3.2,
+        ),
         ({"kind": "totals", "group_by": ["value"], "where": "value > 1000"}, 0.5),
         ({"kind": "totals", "group_by": ["value"], "where": "value > 1000", "order_by": "count", "limit": 10}, 0.5),
     ],
-    ids=["filtered_shuffle", "grouped_output", "filtered_totals", "limited_totals"],
+    ids=[
+        "filtered_shuffle",
+        "grouped_output",
+        "percentile_columns",
+        "limit_per_output",
+        "filtered_totals",
+        "limited_totals",
+    ],
 )
 def test_a_job_of_unknown_size_is_refused_if_it_cannot_fit(cluster, fields, shuffle_count):
     leave_space_for_shuffles(cluster, shuffle_count)

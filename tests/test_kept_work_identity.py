@@ -12,6 +12,7 @@ from support.daily_log import DAY_MS, FIRST_DAY_MS, complete_jobs, get_reuse_cou
 from support.data import build_table
 from support.exports import read_manifest
 from support.failpoint_gate import FailpointGate
+from support.storage import build_sort_job, count_rows, generate_rows, ingest_rows
 
 SCHEMA = {"start_time": "timestamp", "duration_ms": "u32", "address": "ipv4", "site": "u8", "id": "u32"}
 DAILY_SORT = {"kind": "sort", "partition_by": ["start_time/1d"], "key": ["id"]}
@@ -131,3 +132,27 @@ def test_a_batch_that_was_planned_for_parquet_files_is_exported_as_csv(cluster, 
     cluster.clear_failpoints()
     cluster.run_command("batch", "wait", "replanned", "--output", tmp_path, "--format", "csv")
     assert list_ids(read_tables(tmp_path / "daily", pyarrow.csv.read_csv)) == list(range(110))
+
+
+def test_incremental_export_after_a_forced_start_has_no_abandoned_rows(start_cluster):
+    cluster = start_cluster()
+    tables = [generate_rows(100, day, first_day=day) for day in range(4)]
+    jobs = [build_sort_job("t") | {"partition_by": ["time/1d"], "incremental": True}]
+    output_directory = cluster.create_path()
+    ingest_rows(cluster, "t", tables[0])
+    cluster.stop_cluster()
+    process_ids = ["metadata-0", "coordinator-0", "worker-0", "worker-1"]
+    backup_directories = {process_id: cluster.copy_data_directory(process_id) for process_id in process_ids}
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "t", tables.pop(1))
+    cluster.run_batch(jobs, output_directory)
+    cluster.stop_cluster()
+    for process_id, backup_directory in backup_directories.items():
+        cluster.replace_data_directory(process_id, backup_directory)
+        cluster.run_command("cluster", "start", process_id)
+    cluster.run_command("cluster", "recover", "--force")
+    for table in tables[1:]:
+        ingest_rows(cluster, "t", table)
+    cluster.run_batch(jobs, output_directory)
+    exported_tables = [pq.ParquetFile(path).read() for path in output_directory.glob("all/*/part-*.parquet")]
+    assert count_rows(exported_tables) == count_rows(tables)

@@ -8,11 +8,9 @@ import re
 import threading
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, date, datetime
 from pathlib import Path
 
 import numpy as np
-import pandas as pd
 import pyarrow as pa
 import pytest
 from support.cluster import TERCET_PROGRAM, is_sanitized_build, wait_until
@@ -102,27 +100,6 @@ def try_ingest_column(client, ingest, dataset, source, column, **options):
     return [row[column] for row in report["result"]["rows"]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every batch is read with the stream's declared schema")
-def test_a_batch_with_another_type_than_its_stream_keeps_its_values(client):
-    batches = [pa.record_batch({"number": [1, 2]}), pa.record_batch({"number": [3.0, 4.0]})]
-    reader = pa.RecordBatchReader.from_batches(batches[0].schema, iter(batches))
-    assert try_ingest_column(client, client.ingest_table, "stream", reader, "number") in (None, [1, 2, 3, 4])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an object column gets the type of its first value")
-@pytest.mark.parametrize(
-    ("dataset", "values"),
-    [
-        ("zones", [datetime(2026, 1, 5), datetime(2026, 1, 5, 12, tzinfo=UTC)]),
-        ("dates", [date(2026, 1, 5), datetime(2026, 1, 5, 13)]),
-    ],
-)
-def test_time_objects_of_several_kinds_keep_their_values(client, dataset, values):
-    frame = pd.DataFrame({"time": pd.Series(values, dtype=object)})
-    times = try_ingest_column(client, client.ingest_table, dataset, frame, "time", timezone="+01:00")
-    assert times in (None, ["2026-01-04T23:00:00.000Z", "2026-01-05T12:00:00.000Z"])
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the keys of the first 256 KiB override a directory")
 def test_a_late_json_key_overrides_the_field_of_its_directory(tmp_path):
     path = tmp_path / "sign=1/rows.json"
@@ -150,18 +127,6 @@ def test_a_denied_listing_of_a_delta_log_admits_no_removed_file(client, minio, m
         # Unlike the cluster's commands, the client inherits the current environment, which has the endpoint.
         numbers = try_ingest_column(client, client.ingest_files, "delta", f"{url}/site=a", "number")
     assert numbers in (None, [2])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="tolist() turns timedelta64[ns] into plain integers")
-def test_a_numpy_duration_is_ranked_in_the_unit_of_its_column(client):
-    frame = pd.DataFrame({"duration_ms": pd.to_timedelta([1, 2, 3, 4], unit="s").as_unit("ns")})
-    client.ingest_table("durations", frame)
-    job = {"kind": "ranks", "dataset": "durations", "column": "duration_ms"}
-    try:
-        report = client.run_query(job | {"values": frame["duration_ms"].to_numpy()[1:2]})
-    except (TypeError, ValueError):
-        return
-    assert report["state"] == "failed" or report["result"]["ranks"] == [{"less": 1, "equal": 1}]
 
 
 @pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer adds memory")

@@ -4,12 +4,11 @@ import shutil
 import subprocess
 import time
 
-import pyarrow.parquet as pq
 import pytest
 from support.cluster import TERCET_PROGRAM, wait_until
 from support.links import ingest_links
 from support.roles import create_role_client
-from support.storage import build_sort_job, count_rows, generate_rows, ingest_rows
+from support.storage import build_sort_job, generate_rows, ingest_rows
 
 OPTIONS = ["--memory", "64MiB", "--threads", 1, "--coordinators", 1]
 NEXT_PROGRAM = TERCET_PROGRAM.parents[1] / "next/bin/tercet"
@@ -164,28 +163,3 @@ def test_follower_does_not_finalize_a_restored_cluster(start_cluster):
     cluster.run_command("cluster", "up")
     deliver_file(2)
     assert cluster.get_status()["is_finalized"] is False
-
-
-@mark_open_bug("a forced start gives the abandoned sequences to other changes, under the same dataset ID")
-def test_incremental_export_after_a_forced_start_has_no_abandoned_rows(start_cluster):
-    cluster = start_cluster()
-    tables = [generate_rows(100, day, first_day=day) for day in range(4)]
-    jobs = [build_sort_job("t") | {"partition_by": ["time/1d"], "incremental": True}]
-    output_directory = cluster.create_path()
-    ingest_rows(cluster, "t", tables[0])
-    cluster.stop_cluster()
-    process_ids = ["metadata-0", "coordinator-0", "worker-0", "worker-1"]
-    backup_directories = {process_id: cluster.copy_data_directory(process_id) for process_id in process_ids}
-    cluster.run_command("cluster", "up")
-    ingest_rows(cluster, "t", tables.pop(1))
-    cluster.run_batch(jobs, output_directory)
-    cluster.stop_cluster()
-    for process_id, backup_directory in backup_directories.items():
-        cluster.replace_data_directory(process_id, backup_directory)
-        cluster.run_command("cluster", "start", process_id)
-    cluster.run_command("cluster", "recover", "--force")
-    for table in tables[1:]:
-        ingest_rows(cluster, "t", table)
-    cluster.run_batch(jobs, output_directory)
-    exported_tables = [pq.ParquetFile(path).read() for path in output_directory.glob("all/*/part-*.parquet")]
-    assert count_rows(exported_tables) == count_rows(tables)

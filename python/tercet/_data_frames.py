@@ -3,6 +3,7 @@
 import warnings
 from collections.abc import Iterator
 from contextlib import suppress
+from datetime import datetime
 from typing import Any
 
 import pyarrow as pa
@@ -79,6 +80,19 @@ def _is_derived_time_index(index: Any, column: Any) -> bool:
     return False
 
 
+def _describe_value_type(value: Any) -> str:
+    if isinstance(value, datetime):
+        return "datetime without a zone" if value.tzinfo is None else "datetime with a zone"
+    return type(value).__name__.lower()
+
+
+def _check_time_objects(name: str, column: Any) -> None:
+    """Raise ValueError if `column` has objects of several types, which Arrow would all read like the first."""
+    type_names = sorted(set(map(_describe_value_type, column.dropna()))) if column.dtype == object else []
+    if len(type_names) > 1:
+        raise ValueError(f"the column {name!r} mixes {' and '.join(type_names)}; convert its values to one type")
+
+
 def convert_data_frame(frame: Any) -> pa.Table:
     """Return a pandas DataFrame's columns and named index levels, without the levels that repeat a column."""
     names = [name for name in frame.index.names if name is not None and name not in frame.columns]
@@ -92,4 +106,9 @@ def convert_data_frame(frame: Any) -> pa.Table:
         if _is_derived_time_index(index, frame[name]):
             continue
         raise ValueError(f"the index {name!r} differs from the column {name!r}; rename one, or reset_index(drop=True)")
-    return pa.Table.from_pandas(frame.reset_index(names) if names else frame, preserve_index=False)
+    frame = frame.reset_index(names) if names else frame
+    table = pa.Table.from_pandas(frame, preserve_index=False)
+    for position, field in enumerate(table.schema):
+        if pa.types.is_temporal(field.type):
+            _check_time_objects(field.name, frame.iloc[:, position])
+    return table

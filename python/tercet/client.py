@@ -27,7 +27,16 @@ Document = Mapping[str, Any]
 def _convert_numpy_value(value: Any) -> Any:
     if not hasattr(value, "tolist"):
         raise TypeError(f"a manifest cannot hold a value of type {type(value).__name__}")
+    if getattr(getattr(value, "dtype", None), "kind", None) in ("m", "M"):  # tolist() would drop the unit.
+        raise TypeError(f"a manifest cannot hold {value.dtype} values; pass numbers in the column's unit, or ISO 8601")
     return value.tolist()
+
+
+def _read_batches(reader: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
+    try:
+        yield from reader
+    except BrokenPipeError as error:  # It must not be taken for the program's exit, which ends the input.
+        raise OSError(f"cannot read the table: {error}") from error
 
 
 def _format_option(name: str, value: object) -> list[str]:
@@ -77,11 +86,12 @@ class Client:
         """
         if hasattr(table, "reset_index"):
             table = convert_data_frame(table)
-        reader = pa.RecordBatchReader.from_stream(table)
+        # Arrow's C interface drops each batch's own schema, without which the writer cannot detect a change of type.
+        reader = table if isinstance(table, pa.RecordBatchReader) else pa.RecordBatchReader.from_stream(table)
 
         def write_records(stream: IO[bytes]) -> None:
             writer = pa.ipc.new_stream(stream, reader.schema)
-            for batch in reader:
+            for batch in _read_batches(reader):
                 writer.write_batch(batch)
             writer.close()
 

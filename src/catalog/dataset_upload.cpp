@@ -83,7 +83,11 @@ uint64_t estimate_commit_memory(const IngestProvenance& provenance) {
 }
 
 Json wrap_message(ByteSpan message) {
-  return {{"version", kUploadProtocolVersion}, {"message", encode_base64(view_text(compress_message(message)))}};
+  // The frame uses a fraction of this buffer, and the uninitialized rest takes no resident memory.
+  const size_t capacity = ZSTD_compressBound(message.size());
+  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(capacity);
+  const ByteSpan frame = compress_message_into(message, {buffer.get(), capacity});
+  return {{"version", kUploadProtocolVersion}, {"message", encode_base64(view_text(frame))}};
 }
 
 Bytes unwrap_message(const Json& document) {

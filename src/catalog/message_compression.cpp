@@ -6,11 +6,15 @@
 
 namespace tercet {
 
+ByteSpan compress_message_into(ByteSpan message, MutableByteSpan buffer) {
+  const size_t size = ZSTD_compress(buffer.data(), buffer.size(), message.data(), message.size(), ZSTD_CLEVEL_DEFAULT);
+  if (ZSTD_isError(size)) throw std::bad_alloc();  // No other error is possible with this capacity.
+  return buffer.first(size);
+}
+
 Bytes compress_message(ByteSpan message) {
   Bytes frame(ZSTD_compressBound(message.size()));
-  const size_t size = ZSTD_compress(frame.data(), frame.size(), message.data(), message.size(), ZSTD_CLEVEL_DEFAULT);
-  if (ZSTD_isError(size)) throw std::bad_alloc();  // No other error is possible with this capacity.
-  frame.resize(size);
+  frame.resize(compress_message_into(message, frame).size());
   return frame;
 }
 

@@ -6,6 +6,8 @@
 namespace tercet {
 
 Bytes compress_message(ByteSpan message);
+// Returns the used part of `buffer`, which has the size of ZSTD_compressBound.
+ByteSpan compress_message_into(ByteSpan message, MutableByteSpan buffer);
 // Throws kCorrupt if `frame` is damaged. Allocates the size that its header declares.
 Bytes decompress_message(ByteSpan frame);
 

@@ -8,7 +8,6 @@
 #include "jobs/grouping/kept_groups.h"
 #include "jobs/grouping/top_rows.h"
 #include "jobs/size_probe.h"
-#include "planning/disk_demand.h"
 #include "planning/job_kind.h"
 #include "planning/row_formatter.h"
 #include "planning/summary_planner.h"
@@ -42,12 +41,17 @@ bool run_probe(PlanContext& context, GroupProbe& probe, GroupingPlan& plan) {
   const auto report = decode_message<ProbeReport>(reports->at(0));
   // The sampled keys are further apart than all keys, so each takes up to this much more.
   const double gap_bytes = -std::log2(probe.sample_rate) / 8;
-  const auto row_count = static_cast<double>(decode_message<GroupReport>(report.task_report).output_row_count);
+  const auto groups = decode_message<GroupReport>(report.task_report);
+  const auto row_count = static_cast<double>(groups.output_row_count);
   const double group_bytes =
       std::max(static_cast<double>(report.task_bytes) - gap_bytes * row_count, 0.0) / probe.sample_rate;
-  context.reserve_disk_space(
-      job, {.scratch_bytes = static_cast<double>(report.scan_bytes) + std::min(group_bytes, probe.max_later_bytes),
-            .output_bytes = probe.retained_ratio * group_bytes});
+  const GroupSizes sizes{
+      .row_count = std::max(std::abs(static_cast<double>(groups.net_record_count)), row_count) / probe.sample_rate,
+      .shuffle_bytes = static_cast<double>(report.scan_bytes),
+      .group_count = row_count / probe.sample_rate,
+      .group_bytes = group_bytes,
+      .item_bytes = std::max(static_cast<double>(report.scan_bytes) - group_bytes, 0.0)};
+  context.reserve_disk_space(job, estimate_disk_demand(plan, sizes));
   return true;
 }
 

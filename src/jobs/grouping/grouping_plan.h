@@ -2,6 +2,7 @@
 #pragma once
 
 #include "jobs/grouping/tasks.h"
+#include "planning/disk_demand.h"
 
 namespace tercet {
 
@@ -33,14 +34,28 @@ struct GroupProbe {
   PlannedStage<GroupScanParameters> scan;  // Of all records of a sample of the groups.
   PlannedStage<GroupReduceParameters> round;
   double sample_rate = 1;
-  double retained_ratio = 0;   // The disk space of the job's output, relative to the size of all groups.
-  double max_later_bytes = 0;  // What the rounds after the first can receive.
+};
+
+// The sizes of a job's data: its worst case, or what a probe has measured.
+struct GroupSizes {
+  double row_count = 0;  // Of the scan's output, at most.
+  double shuffle_bytes = 0;
+  double group_count = 0;
+  double group_bytes = 0;  // Of all groups' keys, counts and sums, in key order.
+  double item_bytes = 0;   // Of the items in the scan's output, at most.
+};
+
+struct GroupDiskModel {
+  uint32_t slot_count = 1;    // The tasks that the cluster runs at once.
+  double retained_ratio = 0;  // The disk space of the job's output, relative to the size of its parts.
+  double max_output_row_count = 0;
 };
 
 struct GroupingPlan {
   GroupedJob job;
   Schema schema;  // The dataset's.
   std::optional<GroupProbe> probe;
+  GroupDiskModel disk_model;
   uint32_t started_window_count = 0;  // Of the next round.
   std::optional<GroupSample> sample;
   PlannedStage<GroupScanParameters> scan;
@@ -50,6 +65,8 @@ struct GroupingPlan {
   std::optional<GroupRound> pieces_round;  // Precedes the only one of `rounds` if the sample splits a group.
   std::optional<JobSpec> incremental_job;  // Set if the first round uses summaries. It names them.
 };
+
+DiskDemand estimate_disk_demand(const GroupingPlan& plan, const GroupSizes& sizes);
 
 void run_grouping_plan(PlanContext& context, GroupingPlan plan);
 

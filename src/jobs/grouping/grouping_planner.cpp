@@ -116,9 +116,13 @@ class GroupingPlanner {
   void add_probe(const JobEstimate& estimate, size_t job_count) {
     if (plan_.incremental_job) return;  // A probe would scan the days that its summaries cover.
     const double free_bytes = get_free_disk_bytes(cluster_);
-    const double output_bytes =
-        static_cast<double>(job_count) * estimate_retained_bytes(estimate.output_bytes, cluster_);
-    const bool fits = estimate.full_shuffle_count == 0 || estimate.disk_bytes + output_bytes <= free_bytes;
+    plan_.disk_model = {
+        .slot_count = slot_count_,
+        .retained_ratio = plan_.job.has_parts ? estimate_retained_bytes(1, cluster_) : 0,
+        .max_output_row_count = spec_.limit ? estimate_prefix_count() * spec_.limit->row_count : record_count_};
+    const DiskDemand demand = estimate_disk_demand(plan_, estimate_max_sizes());
+    const bool fits = estimate.full_shuffle_count == 0 ||
+                      demand.scratch_bytes + static_cast<double>(job_count) * demand.output_bytes <= free_bytes;
     if (fits && !evaluate_failpoint("grouping.force_probe")) return;
     const double row_count = std::min(1 + kMaxProbeDiskShare * free_bytes / get_row_bytes(false),
                                       std::min(kMinSampledRowCount, record_count_ / 2));
@@ -138,8 +142,6 @@ class GroupingPlanner {
                            .max_hash = static_cast<uint64_t>(rate * 0x1p64)};
     GroupProbe& probe = plan_.probe.emplace(plan_scan(std::move(source), output, record_count_));
     probe.sample_rate = rate;
-    probe.retained_ratio = plan_.job.has_parts && !spec_.limit ? estimate_retained_bytes(1, cluster_) : 0;
-    probe.max_later_bytes = plan_.rounds.size() > 1 ? plan_.rounds[1].input_row_count * get_row_bytes(false) : 0;
     const size_t table_bytes = size_table(output, row_count, get_slot_bytes() / kReduceOutputDivisor);
     const size_t sorter_bytes = size_sorter(spec.list_row_bounds(false), row_count, get_slot_bytes() / 2);
     probe.round.parameters = {.spec = std::move(spec), .sorter_bytes = sorter_bytes, .output = output};
@@ -165,6 +167,21 @@ class GroupingPlanner {
     double count = 1;
     for (const ColumnTerm& term : terms) count = std::min(count * estimate_value_count(term), record_count_);
     return count;
+  }
+
+  double estimate_prefix_count() const {
+    return estimate_key_count(std::span(plan_.job.group_terms).first(plan_.job.prefix_term_count));
+  }
+
+  GroupSizes estimate_max_sizes() const {
+    const GroupRound& round = plan_.rounds.front();
+    const double group_count = estimate_key_count(plan_.job.group_terms);
+    const double shuffle_bytes = round.input_row_count * get_row_bytes(round.parameters.has_items);
+    return {.row_count = round.input_row_count,
+            .shuffle_bytes = shuffle_bytes,
+            .group_count = group_count,
+            .group_bytes = group_count * get_row_bytes(false),
+            .item_bytes = shuffle_bytes};
   }
 
   // Returns the rows that remain of the records after the scan's hash tables.
@@ -257,7 +274,7 @@ class GroupingPlanner {
     }
     bool has_ranked_input = false;
     if (const uint32_t task_count = choose_task_count(row_count, group_count); spec_.limit && task_count > 1) {
-      const double prefix_count = estimate_key_count(std::span(job.group_terms).first(job.prefix_term_count));
+      const double prefix_count = estimate_prefix_count();
       const double top_row_count = std::min(group_count, prefix_count * spec_.limit->row_count * task_count);
       if (plan_.rounds.empty() || !job.has_parts) {  // Several parts need a round for the sample.
         add_round("top", row_count, group_count);
@@ -307,7 +324,8 @@ class GroupingPlanner {
     return options;
   }
 
-  // These two size an output of `row_count` rows, exceed `preferred_bytes` only by its minimum, and return its memory.
+  // size_table and size_run_buffer size an output of `row_count` rows, exceed `preferred_bytes` only by its minimum,
+  // and return its memory.
   static size_t size_table(CombinerOptions& output, double row_count, size_t preferred_bytes) {
     const size_t word_count = output.key_word_count + output.value_count;
     const size_t row_bytes = RowCombiner::get_bytes_per_row(word_count);

@@ -338,7 +338,6 @@ Bytes reduce_groups(TaskContext& context) {
 }
 
 Bytes choose_group_splitters(TaskContext& context) {
-  constexpr double kPreferredPartRowCount = 4e6;
   const auto parameters = decode_message<GroupSplitterParameters>(context.get_stage_parameters());
   const size_t word_count = parameters.get_retained_word_count();
   SortedInput input(sort_partitions(context, parameters.input, {parameters.job, 0, 1}, parameters.key_bounds,
@@ -358,10 +357,7 @@ Bytes choose_group_splitters(TaskContext& context) {
     if (key_count % interval == 0)
       std::copy_n(input.get_row().begin(), word_count, &keys[key_count / interval * word_count]);
   }
-  const double row_count = static_cast<double>(key_count) * parameters.rows_per_key;
-  const auto part_count = static_cast<uint64_t>(
-      std::min<double>({row_count / kMinGroupTaskRowCount, static_cast<double>(parameters.max_part_count),
-                        std::max<double>(parameters.slot_count, row_count / kPreferredPartRowCount)}));
+  const uint64_t part_count = parameters.choose_part_count(static_cast<double>(key_count) * parameters.rows_per_key);
   std::vector<Word> splitters;
   const Word* previous = keys.data();
   for (uint64_t part = 1; part < part_count; ++part) {
@@ -381,6 +377,12 @@ Bytes choose_group_splitters(TaskContext& context) {
 }
 
 }  // namespace
+
+uint32_t GroupSplitterParameters::choose_part_count(double row_count) const {
+  constexpr double kPreferredPartRowCount = 4e6;
+  return static_cast<uint32_t>(std::min<double>({row_count / kMinGroupTaskRowCount, static_cast<double>(max_part_count),
+                                                 std::max<double>(slot_count, row_count / kPreferredPartRowCount)}));
+}
 
 size_t get_group_input_bytes(size_t word_count) { return ChunkReader::kMemoryBytes + get_block_bytes(word_count); }
 

@@ -25,7 +25,8 @@ struct GroupSplitterParameters {
   uint32_t max_part_count = 1;
   std::optional<SplitPolicy> split_policy;
 
-  // These two describe the keys that the task retains, at most.
+  uint32_t choose_part_count(double row_count) const;
+  // The get_retained_* methods describe the keys that the task retains, at most.
   size_t get_retained_key_count() const {
     constexpr size_t kKeysPerPart = 16;
     constexpr size_t kMinSplitKeyCount = 1024;  // The groups that are not split can have a small share of the keys.

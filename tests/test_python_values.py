@@ -1,0 +1,68 @@
+"""The Python client refuses values that Arrow or NumPy would silently change."""
+
+from datetime import UTC, date, datetime, timedelta, timezone
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+from support.cluster import TERCET_PROGRAM
+from tercet import Client
+
+
+@pytest.fixture
+def client(cluster):
+    return Client(cluster.cluster_directory, TERCET_PROGRAM)
+
+
+def list_dataset_names(cluster):
+    return [dataset["name"] for dataset in cluster.run_json("dataset", "list")["datasets"]]
+
+
+def test_a_batch_with_another_type_than_its_stream_is_refused(cluster, client):
+    batches = [pa.record_batch({"number": [1, 2]}), pa.record_batch({"number": [3.0, 4.0]})]
+    with pytest.raises(ValueError, match="schema"):
+        client.ingest_table("stream", pa.RecordBatchReader.from_batches(batches[0].schema, iter(batches)))
+    assert "stream" not in list_dataset_names(cluster)
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [datetime(2026, 1, 5), datetime(2026, 1, 5, 12, tzinfo=UTC)],
+        [datetime(2026, 1, 5, 12, tzinfo=UTC), datetime(2026, 1, 5)],
+        [date(2026, 1, 5), datetime(2026, 1, 5, 13)],
+        [datetime(2026, 1, 5), 1_767_571_200_000],
+    ],
+)
+def test_time_objects_of_several_types_are_refused(client, values):
+    with pytest.raises(ValueError, match="'time' mixes"):
+        client.ingest_table("mixed", pd.DataFrame({"time": pd.Series(values, dtype=object)}), timezone="+01:00")
+
+
+def test_time_objects_in_several_zones_keep_their_instants(client):
+    values = [datetime(2026, 1, 5, 12, tzinfo=timezone(timedelta(hours=3))), pd.Timestamp("2026-01-05T12:00Z")]
+    client.ingest_table("zones", pd.DataFrame({"time": pd.Series(values, dtype=object)}))
+    rows = client.run_query({"kind": "sort", "dataset": "zones", "key": ["time"]})["result"]["rows"]
+    assert [row["time"] for row in rows] == ["2026-01-05T09:00:00.000Z", "2026-01-05T12:00:00.000Z"]
+
+
+@pytest.mark.parametrize("dtype", ["timedelta64[ns]", "datetime64[ns]"])
+def test_numpy_times_do_not_lose_their_unit(client, dtype):
+    client.ingest_table("durations", pa.table({"duration_ms": [1000, 2000]}), batch_id="once")
+    job = {"kind": "ranks", "dataset": "durations", "column": "duration_ms"}
+    for values in [np.array([2 * 10**9], dtype), list(np.array([2 * 10**9], dtype))]:
+        with pytest.raises(TypeError, match="unit"):
+            client.run_query(job | {"values": values})
+
+
+def test_a_broken_pipe_of_the_stream_stores_nothing(cluster, client):
+    def generate_batches():
+        yield pa.record_batch({"number": [1, 2]})
+        raise BrokenPipeError("the source has closed")
+
+    with pytest.raises(OSError, match="the source has closed"):
+        client.ingest_table(
+            "cut", pa.RecordBatchReader.from_batches(pa.schema({"number": "int64"}), generate_batches())
+        )
+    assert "cut" not in list_dataset_names(cluster)
