@@ -116,6 +116,16 @@ class LeaderSession {
     }
   }
 
+  PollRequest::Response send_poll() {
+    try {
+      return leader_.call_leader(request_, get_call_options());
+    } catch (const std::bad_alloc&) {
+      // The leader would repeat the response without end. A new session drops its commands.
+      session_id_ = 0;
+      throw;
+    }
+  }
+
   void poll_once() {
     if (const std::string error = disks_.get_error(); !error.empty()) {
       leader_.call_leader(ReportDiskFailureRequest{request_.description.id, error}, get_call_options());
@@ -139,7 +149,7 @@ class LeaderSession {
     request_.load.resource_times = get_resource_times();
     if (is_removed_) contact_time_ = Clock::now();  // Standbys must not count it as cut off from the leader.
     request_.contact.silence_ms = std::chrono::duration_cast<Duration>(Clock::now() - contact_time_).count();
-    PollRequest::Response response = leader_.call_leader(request_, get_call_options());
+    PollRequest::Response response = send_poll();
     if (response.session_id != request_.session_id) request_.received_command_count = 0;
     session_id_ = response.session_id;
     if (response.session_id != 0) request_.contact = {response.epoch, response.worker_count};

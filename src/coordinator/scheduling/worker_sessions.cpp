@@ -8,6 +8,21 @@ namespace tercet {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
+// A worker receives and decodes a response outside its budgets. It polls again at once for the remaining commands.
+constexpr size_t kMaxResponseParameterBytes = 512 * kKiB;
+
+// Returns the first of `commands` whose parameters fit into a response, and at least one if there are any.
+std::vector<WorkerCommand> select_commands(const std::deque<WorkerCommand>& commands) {
+  std::vector<WorkerCommand> selected;
+  size_t parameter_bytes = 0;
+  for (const WorkerCommand& command : commands) {
+    if (const auto* task = std::get_if<TaskAssignment>(&command))
+      parameter_bytes += task->task_parameters.size() + task->batch_where.size();
+    if (!selected.empty() && parameter_bytes > kMaxResponseParameterBytes) break;
+    selected.push_back(command);
+  }
+  return selected;
+}
 
 void send_responses(std::span<const std::pair<Responder, PollRequest::Response>> responses) {
   for (const auto& [responder, response] : responses) responder.send_response(response);
@@ -98,7 +113,7 @@ void WorkerSessions::collect_response(Session& session, Clock::time_point now,
   responses.emplace_back(std::move(*session.held_poll),
                          PollRequest::Response{.epoch = epoch_,
                                                .session_id = session.id,
-                                               .commands = {session.commands.begin(), session.commands.end()},
+                                               .commands = select_commands(session.commands),
                                                .worker_count = membership_.count_contacted_workers()});
   session.held_poll.reset();
   session.response_time = now;

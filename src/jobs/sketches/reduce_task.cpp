@@ -42,8 +42,8 @@ class PartitionReducer {
         reduction_(*input.reduction),
         netter_(budget, table_bytes, log, reduction_) {}
 
-  void use_summaries(SummaryAccess& access, const SummaryParameters& parameters) {
-    merger_.emplace(budget_, access, parameters.series.at(reduction_.demand_index), log_, reduction_, input_.slices,
+  void use_summaries(SummaryAccess& access, const SummaryParameters& parameters, std::span<const BucketFilter> bucket_filters) {
+    merger_.emplace(budget_, access, parameters.series.at(reduction_.demand_index), log_, reduction_, bucket_filters, input_.slices,
                     report_);
   }
 
@@ -149,7 +149,7 @@ Bytes run_reduce_task(TaskContext& context) {
   TaskReport report;
   for (const Reduction& reduction : reductions) {
     PartitionReducer reducer(context.get_memory(), parameters.table_bytes, log, inputs.at(reduction.partition));
-    if (access) reducer.use_summaries(*access, summaries.value());
+    if (access) reducer.use_summaries(*access, summaries.value(), parameters.bucket_filters.at(reduction.demand_index));
     report.reports.push_back(reducer.reduce_input());
   }
   if (access) report.summaries = access->get_report();

@@ -91,7 +91,7 @@ void SummaryMerger::add_counters(std::span<Uint128> counters) {
 
 // Summaries differ in the keys that they hold beyond the reduction's, so the sums of those would be incomplete.
 ByteSpan SummaryMerger::select_entries(ByteSpan partial, bool is_wider) {
-  if (!is_wider && !reduction_.joins_signs && reduction_.max_hash == UINT64_MAX && reduction_.bucket_filters.empty())
+  if (!is_wider && !reduction_.joins_signs && reduction_.max_hash == UINT64_MAX && bucket_filters_.empty())
     return partial;
   const auto layout = std::get<NetLayout>(reduction_.input);
   uint8_t* output = buffer_.data();
@@ -116,8 +116,8 @@ ByteSpan SummaryMerger::select_entries(ByteSpan partial, bool is_wider) {
 
 uint64_t SummaryMerger::net_keys(KeyNetter& netter, const KeyNetter::TableConsumer& consume) {
   const bool is_pilot = reduction_.kind == ReductionKind::kCountPilotKeys;
-  if (reduction_.joins_signs && !reduction_.bucket_filters.empty())
-    report_.gross_weights.resize(reduction_.bucket_filters[0].buckets.size());
+  if (reduction_.joins_signs && !bucket_filters_.empty())
+    report_.gross_weights.resize(bucket_filters_[0].buckets.size());
   PartialLog::List partials;
   const PartialSink add_partial = [&](uint32_t /*partition*/, ByteSpan partial) {
     write_chunk(ChunkKind::kPartial, partial);

@@ -35,15 +35,16 @@ class SummaryMerger {
  public:
   // `slices` are by slice index. Sets the `totals` and the `slice_samples` of `report`.
   SummaryMerger(MemoryBudget& budget, SummaryAccess& access, const SummarySeries& series, PartialLog& log,
-                const Reduction& reduction, std::map<uint32_t, PartitionChunks>& slices, Report& report)
+                const Reduction& reduction, std::span<const BucketFilter> bucket_filters, std::map<uint32_t, PartitionChunks>& slices, Report& report)
       : budget_(budget),
         access_(access),
         series_(series),
         log_(log),
         reduction_(reduction),
+        bucket_filters_(bucket_filters),
         slices_(slices),
         report_(report),
-        bucket_indexes_(reduction.bucket_filters.begin(), reduction.bucket_filters.end()) {}
+        bucket_indexes_(bucket_filters.begin(), bucket_filters.end()) {}
 
   // Charges the size of `counters` again.
   void add_counters(std::span<Uint128> counters);
@@ -64,6 +65,7 @@ class SummaryMerger {
   const SummarySeries& series_;
   PartialLog& log_;
   const Reduction& reduction_;
+  std::span<const BucketFilter> bucket_filters_;
   std::map<uint32_t, PartitionChunks>& slices_;
   Report& report_;
   const std::vector<BucketIndex> bucket_indexes_;
