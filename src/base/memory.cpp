@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/freed_heap.h"
 #include "base/page_pool.h"
 
 namespace tercet {
@@ -86,8 +87,9 @@ void* allocate_zeroed(size_t size) {
     return std::memset(data, 0, size);
   }
   if (void* data = take_pooled_mapping(size)) return std::memset(data, 0, size);
-  void* data = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (data == MAP_FAILED) throw std::bad_alloc();
+  void* data =
+      has_freed_heap() ? MAP_FAILED : mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (data == MAP_FAILED) return std::memset(allocate_heap_pages(size), 0, size);
   if (size >= kHugePageBytes) madvise(data, size, MADV_HUGEPAGE);
   return data;
 }
@@ -96,7 +98,7 @@ void free_allocation(void* data, size_t size) {
   size = get_allocation_size(size);
   if (size < kMinMappedBytes) {
     free_aligned(data);
-  } else {
+  } else if (!try_free_heap_pages(data)) {
     release_mapping(data, size);
   }
 }

@@ -7,6 +7,8 @@
 #include <memory>
 #include <mutex>
 
+#include "base/freed_heap.h"
+
 namespace tercet {
 namespace {
 
@@ -148,6 +150,12 @@ ScratchMemory::ScratchMemory(MemoryBudget& budget, size_t size) : size_(size) {
     data_ = allocate_zeroed(size);
     return;
   }
+  const size_t mapping_size = get_mapping_size(size);
+  if (has_freed_heap()) {
+    reservation_ = Reservation(budget, size);
+    data_ = allocate_heap_pages(mapping_size);
+    return;
+  }
   // The pages leave the pool before the reservation can evict them.
   std::vector<Mapping> pages;
   {
@@ -159,7 +167,6 @@ ScratchMemory::ScratchMemory(MemoryBudget& budget, size_t size) : size_(size) {
     pool.update_pooled_bytes();
   }
   reservation_ = Reservation(budget, size);
-  const size_t mapping_size = get_mapping_size(size);
   uint8_t* data = map_address_space(mapping_size);
   size_t offset = 0;
   for (Mapping& page : pages) {
@@ -172,7 +179,7 @@ ScratchMemory::ScratchMemory(MemoryBudget& budget, size_t size) : size_(size) {
     try_remap(tail, mapping_size - tail_offset, data + tail_offset);
   if (mprotect(data + offset, mapping_size - offset, PROT_READ | PROT_WRITE) != 0) {
     munmap(data, mapping_size);
-    throw std::bad_alloc();
+    data = static_cast<uint8_t*>(allocate_heap_pages(mapping_size));
   }
   data_ = data;
 }
@@ -182,6 +189,7 @@ ScratchMemory::~ScratchMemory() {
     free_allocation(data_, size_);
     return;
   }
+  if (try_free_heap_pages(data_)) return;
   auto* data = static_cast<uint8_t*>(data_);
   const size_t page_count = std::min(size_ / kPageBytes, kMaxPooledPageCount);
   const size_t tail_size = get_mapping_size(size_) - page_count * kPageBytes;

@@ -9,10 +9,14 @@
 #include <fstream>
 #include <span>
 
+#include "base/freed_heap.h"
+#include "base/memory_cap.h"
 #include "base/types.h"
 
 namespace tercet {
 namespace {
+
+constexpr uint64_t kStackReserveBytes = 2 * kMiB;  // Freed heap cannot hold a stack.
 
 uint64_t read_file_backed_bytes() {
   uint64_t total_page_count = 0;
@@ -42,7 +46,11 @@ void release_program_pages(uint64_t cap_bytes) {
 }
 
 void release_heap_pages(uint64_t cap_bytes) {
-  if (mallinfo2().fordblks > cap_bytes / 32) malloc_trim(0);
+  if (mallinfo2().fordblks <= cap_bytes / 32) return set_freed_heap_bytes(0);
+  malloc_trim(0);
+  const size_t freed_bytes = mallinfo2().fordblks;
+  set_freed_heap_bytes(freed_bytes > cap_bytes / 8 ? freed_bytes : 0);
+  decommit_freed_heap(kStackReserveBytes);
 }
 
 }  // namespace tercet

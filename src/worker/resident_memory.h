@@ -8,7 +8,7 @@ namespace tercet {
 
 // Unmaps the code and constants of the program and its libraries. Those still in use return from the page cache.
 void release_program_pages(uint64_t cap_bytes);
-// Returns the allocator's free pages to the kernel.
+// Returns the allocator's free pages to the kernel, and offers those that stay mapped to the tasks' arrays.
 void release_heap_pages(uint64_t cap_bytes);
 
 }  // namespace tercet
