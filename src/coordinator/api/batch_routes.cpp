@@ -231,6 +231,7 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
     const LongPoll long_poll(request);
     if (!long_poll.has_permit())
       throw Error(ErrorCode::kUnavailable, "too many requests are waiting for jobs; repeat this query later");
+    check_job_memory(body);
     return run_query(batches, body, request);
   });
   server.add_json_route("GET", "/v1/batches",

@@ -1,6 +1,7 @@
 #include "coordinator/jobs/batch_memory.h"
 
 #include <mutex>
+#include <thread>
 
 #include "base/memory_cap.h"
 #include "rpc/http.h"
@@ -28,6 +29,8 @@ constexpr uint64_t kFilterFactor = 6;
 constexpr uint64_t kResultFactor = 3;
 // About the newest 1,000 one-off queries, whose clients may not have read their results yet.
 constexpr uint64_t kMinEvictableBytes = 384 * kKiB;
+constexpr Duration kLoadPermitTimeout = 30s;
+constexpr Duration kLoadPermitPollInterval = 5ms;
 
 std::mutex budget_mutex;  // Makes a check and its reservation atomic.
 std::atomic<uint64_t> retained_batch_bytes = 0;
@@ -77,6 +80,12 @@ size_t count_column_words(const JobSpec& job, const DatasetProfiles& datasets) {
     if (job.fields["column"] == column.name) return column.type.get_word_count();
   }
   return 1;
+}
+
+uint64_t estimate_load_memory(const BatchSummary& summary) {
+  uint64_t size = kResultFactor * summary.stored_bytes;
+  for (const auto& [state, job_count] : summary.state_counts) size += kLoadedJobBytes * job_count;
+  return size;
 }
 
 }  // namespace
@@ -151,15 +160,31 @@ void check_manifest_memory(const Json& document) {
   check_batch_memory(size);
 }
 
+void check_job_memory(const Json& job) {
+  check_batch_memory(2 * kTreeFactor * format_json(job).size() + kRunningJobBytes + estimate_order_memory(job, 1));
+}
+
 void check_stack_memory() {
   decommit_freed_heap(2 * kStackReserveBytes);  // What try_reserve_plan_memory requires.
   check_memory_cap(read_mapped_memory_bytes() + kStackReserveBytes, "this batch beside those that are running");
 }
 
 void check_load_memory(const BatchSummary& summary) {
-  uint64_t size = kResultFactor * summary.stored_bytes;
-  for (const auto& [state, job_count] : summary.state_counts) size += kLoadedJobBytes * job_count;
-  check_memory_cap(size, format_text("batch \"{}\"", summary.id));
+  check_memory_cap(estimate_load_memory(summary), format_text("batch \"{}\"", summary.id));
+}
+
+LoadPermit acquire_load_permit(const BatchSummary& summary) {
+  static std::recursive_mutex mutex;
+  const uint64_t handler_share_bytes = get_usable_memory_bytes().value_or(UINT64_MAX) / 4 / get_max_handler_count();
+  if (estimate_load_memory(summary) <= handler_share_bytes) return {};
+  // A timed mutex would wait on the wall clock.
+  LoadPermit permit(mutex, std::defer_lock);
+  for (const auto deadline = Clock::now() + kLoadPermitTimeout; !permit.try_lock();) {
+    if (Clock::now() > deadline)
+      throw_error(ErrorCode::kUnavailable, "other requests hold the memory for loading batch \"{}\"", summary.id);
+    std::this_thread::sleep_for(kLoadPermitPollInterval);
+  }
+  return permit;
 }
 
 size_t get_max_handler_count() {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 
 #include "base/memory.h"
 #include "coordinator/jobs/batch_records.h"
@@ -27,16 +28,22 @@ uint64_t get_evictable_memory_limit();
 // before the first submission.
 void set_batch_evictor(std::function<void()> evict_batches);
 
-// These five throw MemoryLimitError, naming the cap that would do.
+// reserve_batch_memory and the check_* functions throw MemoryLimitError, naming the cap that would do.
 Reservation reserve_batch_memory(uint64_t size);
 // Checks that a batch of `size` bytes fits if no other runs.
 void check_batch_memory(uint64_t size);
 // The same from a lower bound, for a manifest that may not even fit while it is parsed.
 void check_manifest_memory(const Json& document);
+// The same for a manifest with only `job`.
+void check_job_memory(const Json& job);
 // Checks that a new batch can map its stacks beside running batches. Freed heap cannot hold a stack.
 void check_stack_memory();
 // Checks that a stored batch can be loaded.
 void check_load_memory(const BatchSummary& summary);
+
+// Only one thread at a time uses ended batches that exceed a handler's share of the memory. Throws kUnavailable.
+using LoadPermit = std::unique_lock<std::recursive_mutex>;
+LoadPermit acquire_load_permit(const BatchSummary& summary);
 
 // Returns how many threads may run HTTP handlers. Their stacks count toward the cap.
 size_t get_max_handler_count();

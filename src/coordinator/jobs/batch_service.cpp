@@ -414,9 +414,11 @@ std::shared_ptr<BatchRun> BatchService::get_batch(const std::string& id) {
   cached->read_time = Clock::now();
   lock.unlock();
   evicted_batch.reset();
+  const auto handle =
+      std::make_shared<std::pair<LoadPermit, std::shared_ptr<CachedBatch>>>(acquire_load_permit(summary), cached);
   const std::scoped_lock load_lock(cached->mutex);
   if (!cached->run) cached->run = load_batch(summary);
-  return cached->run;
+  return {handle, cached->run.get()};
 }
 
 std::generator<const BatchSummary&> BatchService::list_batches() {
