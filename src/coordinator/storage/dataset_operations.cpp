@@ -7,6 +7,7 @@
 
 #include "base/failpoint.h"
 #include "base/parallel.h"
+#include "base/units.h"
 #include "coordinator/storage/net_sort.h"
 #include "coordinator/storage/row_separation.h"
 #include "record/filter.h"
@@ -21,6 +22,25 @@ namespace {
 constexpr Duration kExaminationInterval = 10s;
 constexpr Duration kDeferralInterval = 200ms;
 constexpr Duration kDeferralTimeout = 60s;
+// A storage task compiles its filter outside the budgets, so the filter may take this fraction of a worker's cap.
+constexpr uint64_t kFilterMemoryDivisor = 32;
+
+void check_filter_memory(const RecordFilter& filter, ReplicaMap& replicas) {
+  const auto get_filter_bytes = [&](const std::string& where) {
+    return FilterSet::get_memory_bytes(filter.schema, {&where, 1});
+  };
+  const uint64_t total_bytes = get_filter_bytes(filter.where);
+  const uint64_t size = total_bytes - std::min<uint64_t>(total_bytes, get_filter_bytes(""));
+  for (const StorageWorker& worker : replicas.get_workers() | std::views::values) {
+    const uint64_t cap_bytes = worker.info.description.memory_cap_bytes;
+    if (!worker.is_up || size <= cap_bytes / kFilterMemoryDivisor) continue;
+    throw_error(ErrorCode::kInvalidInput,
+                "the filter takes {}, too much for the workers' memory cap of {}; divide it among several deletions, "
+                "or use a memory cap of {} MiB",
+                format_byte_size(size), format_byte_size(cap_bytes),
+                divide_rounding_up(size * kFilterMemoryDivisor, kMiB));
+  }
+}
 
 void check_expiry(const std::string& name, const Dataset& dataset, const ExpiryRequest& request) {
   const std::string time = format_json(format_time(request.watermark));
@@ -181,6 +201,7 @@ Json DatasetOperations::delete_records(const OperationScope& scope, const std::s
   RecordFilter filter{.schema = get_dataset(scope).schema};
   filter.where = resolve_time_literals(filter.schema, where, scope.now_unix_ms);
   validate_filter(filter.schema, filter.where);
+  check_filter_memory(filter, services_.replicas);
   if (const std::optional<uint32_t> time_word = find_time_word(filter.schema))
     filter.time_bounds = compute_selected_ranges(filter.schema, filter.where, *time_word).get_bounds();
   const auto rewriter =

@@ -1,5 +1,8 @@
 #include "coordinator/storage/table_routes.h"
 
+#include <boost/scope/scope_fail.hpp>
+#include <thread>
+
 #include "base/memory_cap.h"
 #include "planning/job.h"
 
@@ -9,6 +12,7 @@ namespace {
 constexpr size_t kMaxContentBytes = kGiB;
 constexpr size_t kParserBytesPerRow = 256;
 constexpr Duration kUploadLifetime = 2min;
+constexpr Duration kExpiryCheckInterval = 1s;
 
 // A request without `request_id` is never a repeat.
 uint64_t hash_request(std::string_view method, const std::string& name, const std::string& request_id) {
@@ -17,7 +21,7 @@ uint64_t hash_request(std::string_view method, const std::string& name, const st
 }
 
 // Receives tables, each in one request or in consecutive parts. One is compiled at a time.
-class TableReceiver {
+class TableReceiver : public std::enable_shared_from_this<TableReceiver> {
  public:
   explicit TableReceiver(TableStore& tables) : tables_(tables) {}
 
@@ -36,7 +40,7 @@ class TableReceiver {
     const uint64_t request_hash = hash_request("PUT", name, request_id);
 
     const std::scoped_lock lock(mutex_);
-    std::erase_if(uploads_, [](const auto& entry) { return Clock::now() - entry.second.time > kUploadLifetime; });
+    const boost::scope::scope_fail discard_upload([&] { uploads_.erase(request_hash); });
     std::optional<uint64_t> sequence = tables_.find_change(request_hash);
     if (!sequence) {
       Upload& upload = uploads_[request_hash];
@@ -48,7 +52,11 @@ class TableReceiver {
         upload.content += content;
         ++upload.part_count;
       }
-      if (upload.part_count < part_count) return {{"next_part_index", upload.part_count}};
+      if (upload.part_count < part_count) {
+        if (!has_expiry_thread_) std::thread(&TableReceiver::expire_uploads, shared_from_this()).detach();
+        has_expiry_thread_ = true;
+        return {{"next_part_index", upload.part_count}};
+      }
       const TableImage image = compile_table(uploads_.extract(request_hash).mapped().content);
       sequence = tables_.put_table(name, image, request_hash, request.caller.token_name);
     }
@@ -62,6 +70,17 @@ class TableReceiver {
     Clock::time_point time;
   };
 
+  // Returns once no upload is open.
+  void expire_uploads() {
+    while (true) {
+      std::this_thread::sleep_for(kExpiryCheckInterval);
+      const std::scoped_lock lock(mutex_);
+      std::erase_if(uploads_, [](const auto& entry) { return Clock::now() - entry.second.time > kUploadLifetime; });
+      has_expiry_thread_ = !uploads_.empty();
+      if (!has_expiry_thread_) return;
+    }
+  }
+
   static TableImage compile_table(std::string_view content) {
     check_free_memory(3 * content.size() + kParserBytesPerRow * std::ranges::count(content, '\n'), "this table");
     return build_table_image(content);
@@ -70,6 +89,7 @@ class TableReceiver {
   TableStore& tables_;
   std::mutex mutex_;
   std::map<uint64_t, Upload> uploads_;  // By request hash.
+  bool has_expiry_thread_ = false;
 };
 
 Json describe_tables(TableStore& tables) {
