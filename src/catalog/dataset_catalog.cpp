@@ -57,14 +57,13 @@ struct ChangeApplier {
   void operator()(const CommitIngest& change) const {
     const uint64_t sequence = ++catalog.position.sequence;
     if (catalog.find_dataset(change.dataset) == nullptr) {
-      Dataset dataset{.schema = change.schema,
-                      .replica_count = change.replica_count,
-                      .created_sequence = sequence,
-                      .ingests = {.hash_seed = catalog.position.history_hash},
-                      .sort_key = change.sort_key};
+      catalog.datasets.emplace(change.dataset, Dataset{.schema = change.schema,
+                                                       .replica_count = change.replica_count,
+                                                       .created_sequence = sequence,
+                                                       .ingests = {.hash_seed = catalog.position.history_hash},
+                                                       .sort_key = change.sort_key});
       // An ingest that began before a drop has the added columns of the dropped dataset. They precede every ingest.
-      dataset.column_sequences.assign(change.schema.default_values.size(), sequence - 1);
-      catalog.datasets.emplace(change.dataset, std::move(dataset));
+      get_dataset(change.dataset).column_sequences.assign(change.schema.default_values.size(), sequence - 1);
     }
     catalog.open_uploads.erase(change.ingest.upload);
     const int64_t time = catalog.retention_time.value_or(change.ingest.commit_time);

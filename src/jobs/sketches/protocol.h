@@ -165,7 +165,7 @@ struct Reduction {
   uint32_t partition_count = 0;
   uint64_t max_hash = UINT64_MAX;
   std::vector<BucketFilter> bucket_filters;  // pack_round moves them to the ReduceParameters.
-  bool joins_signs = false;  // See NettingSpec::separates_signs.
+  bool joins_signs = false;                  // See NettingSpec::separates_signs.
 };
 
 struct ReduceTask {

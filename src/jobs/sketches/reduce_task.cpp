@@ -42,9 +42,10 @@ class PartitionReducer {
         reduction_(*input.reduction),
         netter_(budget, table_bytes, log, reduction_) {}
 
-  void use_summaries(SummaryAccess& access, const SummaryParameters& parameters, std::span<const BucketFilter> bucket_filters) {
-    merger_.emplace(budget_, access, parameters.series.at(reduction_.demand_index), log_, reduction_, bucket_filters, input_.slices,
-                    report_);
+  void use_summaries(SummaryAccess& access, const SummaryParameters& parameters,
+                     std::span<const BucketFilter> bucket_filters) {
+    merger_.emplace(budget_, access, parameters.series.at(reduction_.demand_index), log_, reduction_, bucket_filters,
+                    input_.slices, report_);
   }
 
   Report reduce_input() {

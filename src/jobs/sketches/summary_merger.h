@@ -35,7 +35,8 @@ class SummaryMerger {
  public:
   // `slices` are by slice index. Sets the `totals` and the `slice_samples` of `report`.
   SummaryMerger(MemoryBudget& budget, SummaryAccess& access, const SummarySeries& series, PartialLog& log,
-                const Reduction& reduction, std::span<const BucketFilter> bucket_filters, std::map<uint32_t, PartitionChunks>& slices, Report& report)
+                const Reduction& reduction, std::span<const BucketFilter> bucket_filters,
+                std::map<uint32_t, PartitionChunks>& slices, Report& report)
       : budget_(budget),
         access_(access),
         series_(series),
