@@ -164,8 +164,7 @@ struct Reduction {
   uint32_t demand_index = 0;
   uint32_t partition_count = 0;
   uint64_t max_hash = UINT64_MAX;
-  std::vector<BucketFilter> bucket_filters;  // pack_round moves them to the ReduceParameters.
-  bool joins_signs = false;                  // See NettingSpec::separates_signs.
+  bool joins_signs = false;  // See NettingSpec::separates_signs.
 };
 
 struct ReduceTask {
@@ -177,7 +176,7 @@ struct ReduceTask {
 struct ReduceParameters {
   uint64_t buffer_bytes = 0;  // Input beyond this is spilled.
   uint64_t table_bytes = 0;
-  std::map<uint32_t, std::vector<BucketFilter>> bucket_filters;  // By Reduction::demand_index.
+  std::map<uint32_t, std::vector<BucketFilter>> bucket_filters;  // Step::summary_filters, by Reduction::demand_index.
 };
 
 struct HeavyKey {

@@ -74,7 +74,6 @@ double add_reducers(const PackedScan& scan, StageId scan_id, double max_buffer_b
       const auto [step, reduction] = reductions[index];
       input_bytes += step->get_partition_bytes();
       task.reductions.push_back(*reduction);
-      task.reductions.back().bucket_filters = std::vector<BucketFilter>();
       partitions.push_back(reduction->partition);
     }
     if (summaries != nullptr) {
@@ -130,8 +129,7 @@ PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> 
           static_cast<uint64_t>(std::min(2 * max_input_bytes, max_buffer_bytes)) + PartialLog::kMinBufferBytes,
       .table_bytes = static_cast<uint64_t>(std::min<double>(table_bytes, resources.reducer_table_bytes))};
   if (summaries != nullptr) {
-    for (const Step& step : steps)
-      parameters.bucket_filters[step.reductions.at(0).demand_index] = step.reductions[0].bucket_filters;
+    for (const Step& step : steps) parameters.bucket_filters[step.reductions.at(0).demand_index] = step.summary_filters;
   }
   round.name = boost::join(names, "+");
   round.inputs = std::move(scan_ids);

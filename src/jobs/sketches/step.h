@@ -91,7 +91,8 @@ struct Step {
   bool accepts_missing_keys = false;  // Whether a summary serves even if it lacks some of the step's keys.
   bool is_repetition = false;         // It computes the last step again, because its summaries lacked too many.
   std::vector<SliceScan> slices;
-  double kept_bytes = 0;  // Of the summaries that the reducers read.
+  std::vector<BucketFilter> summary_filters;  // Of the keys that the reducers take from the summaries.
+  double kept_bytes = 0;                      // Of the summaries that the reducers read.
 
   double get_partition_bytes() const { return expected_bytes / reductions.size(); }
 };

@@ -114,9 +114,9 @@ void StepSummaries::slice_step(SummaryRound& round, uint32_t demand_index, Step&
     reduction.partition_count = step.reductions.size();
     if (netting == nullptr || !step.select_slice_keys) continue;
     reduction.max_hash = netting->max_hash;
-    reduction.bucket_filters = netting->bucket_filters;
     reduction.joins_signs = reduction.kind == ReductionKind::kSumKeySquares;
   }
+  if (netting != nullptr && step.select_slice_keys) step.summary_filters = netting->bucket_filters;
   // Separate signs slow the scan, and only tighten the bound on an incomplete bucket.
   if (step.accepts_missing_keys)
     netting->separates_signs = std::ranges::contains(round.get_merged_tag(demand_index), 1);
