@@ -175,3 +175,20 @@ def test_a_deletion_filter_beyond_the_memory_of_the_workers_is_refused(start_clu
     assert count_records(cluster) == 1000
     delete_urls(100, 0)
     assert count_records(cluster) == 900
+
+
+@requires_memory_cap
+def test_a_capped_leader_finishes_the_incremental_percentiles_that_it_admits(start_cluster):
+    cluster = start_cluster(3, "256MiB", options=["--coordinator-memory", "32MiB"])
+    record_count = 1_200_000
+    times = 1767571200000 + np.arange(record_count) * (60 * 86_400_000 // record_count)
+    values = np.random.default_rng(1).permutation(record_count).astype(np.uint64)
+    table = pa.table({"time": pa.array(times, pa.timestamp("ms", "UTC")), "bytes": values})
+    cluster.ingest_files("flows", [cluster.write_table(table)])
+    job = {"kind": "percentiles", "dataset": "flows", "column": "bytes", "percentiles": list(range(2, 100, 2))}
+    jobs = [job | {"name": f"sizes-{index}", "where": f"bytes >= {index * 1000}"} for index in range(100)]
+    expected_results = [job["result"] for job in cluster.run_batch(jobs)["jobs"]]
+    for _ in range(2):
+        report = cluster.run_json("run", cluster.write_json({"incremental": True, "jobs": jobs}))
+        assert [job["result"] for job in report["jobs"]] == expected_results
+    assert count_leader_starts(cluster) == 1

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/memory_cap.h"
 #include "base/message.h"
 #include "planning/time_pruning.h"
 
@@ -72,6 +73,18 @@ void SummaryRound::restrict_scan(StageSpec& scan, std::span<const uint32_t> dema
     for (const uint32_t index : get_series(demand_index).slice_indexes)
       scan.slicing.slices[index] = decision_.slices[index];
   }
+}
+
+uint64_t get_max_summary_index_bytes() {
+  constexpr uint64_t kMaxIndexBytes = 64 * kMiB;
+  constexpr uint64_t kIndexMemoryDivisor = 8;
+  return std::min(kMaxIndexBytes, get_usable_memory_bytes().value_or(UINT64_MAX) / kIndexMemoryDivisor);
+}
+
+ByteSpan SummaryRound::get_tag(uint32_t demand_index, uint32_t slice_index) const {
+  if (const auto tag = tags_.find({demand_index, slice_index}); tag != tags_.end()) return tag->second;
+  const auto tag = common_tags_.find(demand_index);
+  return tag == common_tags_.end() ? ByteSpan() : ByteSpan(tag->second);
 }
 
 SummaryParameters SummaryRound::get_task_parameters(std::span<const uint32_t> demand_indexes,
@@ -210,6 +223,7 @@ std::set<uint32_t> SummaryPlanner::finish_round(const SummaryRound& round, std::
   }
   std::set<uint32_t> lost_demands;
   std::set<JobIndex> lost_jobs;
+  uint64_t free_index_bytes = get_max_summary_index_bytes();
   for (uint32_t demand_index = 0; demand_index < round.demands_.size(); ++demand_index) {
     const SummaryDemand& demand = round.demands_[demand_index];
     const SummarySeries& series = decision.series[demand_index];
@@ -219,6 +233,15 @@ std::set<uint32_t> SummaryPlanner::finish_round(const SummaryRound& round, std::
       lost_demands.insert(demand_index);
       lost_jobs.insert_range(list_jobs(demand));
     }
+    // The index would evict the sets that exceed its memory, with the summaries of every job.
+    uint64_t entry_bytes = 0;
+    for (const uint32_t slice_index : series.slice_indexes) {
+      const size_t tag_bytes = round.get_tag(demand_index, slice_index).size();
+      if (series.first_new_index && tag_bytes <= SummaryRound::kMaxTagBytes)
+        entry_bytes += sizeof(SummaryEntry) + tag_bytes + demand.job->name.size();
+    }
+    const bool fits_index = entry_bytes <= free_index_bytes;
+    if (fits_index) free_index_bytes -= entry_bytes;
     uint64_t record_count = decision.kept_record_counts[demand_index];
     for (uint32_t index = series.first_new_index.value_or(0); const uint32_t slice_index : series.slice_indexes) {
       SummaryEntry entry{
@@ -228,13 +251,13 @@ std::set<uint32_t> SummaryPlanner::finish_round(const SummaryRound& round, std::
           .job_name = demand.job->name,
           .kind = demand.job->kind};
       record_count += entry.record_count;
-      if (const auto tag = round.tags_.find({demand_index, slice_index}); tag != round.tags_.end())
-        entry.tag = tag->second;
+      const ByteSpan tag = round.get_tag(demand_index, slice_index);
       SummarySet& set = update.added_sets[slice_index];
       const WrittenSummary& written = report.written_summaries[entry.index];
       if (!series.first_new_index || written.partition_count != entry.partition_count || set.extent.empty() ||
-          entry.tag.size() > SummaryRound::kMaxTagBytes)
+          tag.size() > SummaryRound::kMaxTagBytes || !fits_index)
         continue;
+      entry.tag.assign_range(tag);
       entry.key = compute_summary_key(demand, get_filter(*demand.job).days, set.extent);
       entry.size = written.size;
       set.entries.push_back(std::move(entry));
@@ -244,6 +267,7 @@ std::set<uint32_t> SummaryPlanner::finish_round(const SummaryRound& round, std::
       usage.record_count = std::max(usage.record_count, record_count);  // A later round can have a narrower filter.
       usage.has_used_summaries |= !series.kept_summaries.empty();
       if (!demand.unkept_reason.empty()) usage.unkept_reason = demand.unkept_reason;
+      if (!fits_index) usage.unkept_reason = "its summaries exceed the leader's memory for their index";
     }
   }
   for (const JobIndex job : lost_jobs) ++usages_[job].loss_count;

@@ -24,6 +24,9 @@ struct SummaryDecision {
   std::vector<Bytes> merged_tags;                      // By demand.
 };
 
+// Returns how much of the leader's memory its index of summaries may take.
+uint64_t get_max_summary_index_bytes();
+
 class SummaryRound {
  public:
   const SummarySeries& get_series(uint32_t demand_index) const { return decision_.series[demand_index]; }
@@ -39,6 +42,8 @@ class SummaryRound {
   void set_tag(uint32_t demand_index, uint32_t slice_index, Bytes tag) {
     tags_[{demand_index, slice_index}] = std::move(tag);
   }
+  // Sets the tag of all new summaries of the demand.
+  void set_common_tag(uint32_t demand_index, Bytes tag) { common_tags_[demand_index] = std::move(tag); }
   static constexpr size_t kMaxTagBytes = 16 * kKiB;
 
   // Makes `scan` read the slices of `demand_indexes`.
@@ -50,6 +55,8 @@ class SummaryRound {
  private:
   friend class SummaryPlanner;
 
+  ByteSpan get_tag(uint32_t demand_index, uint32_t slice_index) const;
+
   std::vector<SummaryDemand> demands_;
   SummaryDecision decision_;
   uint64_t writer_id_ = 0;
@@ -58,6 +65,7 @@ class SummaryRound {
   std::vector<double> record_counts_;
   std::vector<uint32_t> partition_counts_;
   std::map<std::pair<uint32_t, uint32_t>, Bytes> tags_;
+  std::map<uint32_t, Bytes> common_tags_;
 };
 
 // A plan has at most one.

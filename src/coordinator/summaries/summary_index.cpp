@@ -5,10 +5,10 @@
 #include <ranges>
 
 #include "base/failpoint.h"
-#include "base/memory_cap.h"
 #include "base/stored_record.h"
 #include "coordinator/space/disk_space_ledger.h"
 #include "coordinator/storage_service.h"
+#include "planning/summary_planner.h"
 
 namespace tercet {
 namespace {
@@ -18,9 +18,6 @@ constexpr Duration kMaxUnusedDuration = 7 * 24h;
 // A use is stored only if the last one is older, so that frequent batches do not rewrite the index.
 constexpr Duration kUseTimeResolution = 1h;
 constexpr size_t kSetsPerWrite = 32;
-// The index takes at most this much of the leader's memory, and at most this fraction of a cap.
-constexpr uint64_t kMaxIndexBytes = 64 * kMiB;
-constexpr uint64_t kIndexMemoryDivisor = 8;
 // For this time, a new leader assumes that a worker which has not contacted it is up.
 constexpr Duration kContactTimeout = 3s;
 
@@ -42,8 +39,7 @@ uint64_t estimate_memory_bytes(const SummarySet& set) {
 // Returns the least recently used sets beyond the index's memory.
 std::set<SummaryId> list_excess_sets(std::vector<SummaryIndex::SetPointer> sets) {
   std::ranges::sort(sets, std::greater(), [](const auto& set) { return std::pair(set->use_time, set->sequence); });
-  const uint64_t max_bytes =
-      std::min(kMaxIndexBytes, get_usable_memory_bytes().value_or(UINT64_MAX) / kIndexMemoryDivisor);
+  const uint64_t max_bytes = get_max_summary_index_bytes();
   std::set<SummaryId> ids;
   for (uint64_t size = 0; const auto& set : sets) {
     size += estimate_memory_bytes(*set);

@@ -245,8 +245,7 @@ class IncrementalOrderExecution : private OrderExecution {
     SummaryRound round = summaries_.plan_round(std::move(demands));
     for (const auto& [demand_index, shape] : shapes | std::views::enumerate) {
       round.set_partition_count(demand_index, shape.second);
-      for (const uint32_t slice_index : round.get_series(demand_index).slice_indexes)
-        round.set_tag(demand_index, slice_index, shape.first);
+      round.set_common_tag(demand_index, std::move(shape.first));
     }
     return round;
   }
