@@ -19,14 +19,18 @@ namespace {
 constexpr uint32_t kMinLocalPort = 10000;  // Below the ephemeral range.
 constexpr uint32_t kLocalPortCount = 6000;
 
-// Leaves out a disk without an identity, which may be unmounted.
+// Leaves out a disk without an identity or segments, which may be unmounted. Version 0.1.0 wrote no identity.
 std::vector<Path> list_process_directories(const ClusterLayout& layout, const ProcessEntry& process) {
   if (process.role == kExporterRole) return {};
   std::vector<Path> directories = {layout.get_data_directory(process)};
   if (process.disks.empty()) return directories;
   for (const std::string& disk : process.disks) directories.push_back(layout.directory / disk);
+  // Left by a worker that was killed while it moved its files into its first disk.
+  directories.push_back(layout.directory / (process.disks[0] + ".partial"));
   std::error_code error;
-  std::erase_if(directories, [&](const Path& path) { return !std::filesystem::exists(path / "identity", error); });
+  std::erase_if(directories, [&](const Path& path) {
+    return !std::filesystem::exists(path / "identity", error) && !std::filesystem::exists(path / "segments", error);
+  });
   return directories;
 }
 

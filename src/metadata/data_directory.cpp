@@ -11,6 +11,7 @@
 #include "base/directory.h"
 #include "base/error.h"
 #include "base/failpoint.h"
+#include "base/hard_links.h"
 #include "base/hash.h"
 
 namespace tercet {
@@ -21,7 +22,8 @@ constexpr std::string_view kForeignPrefix = "foreign-";
 constexpr std::string_view kUnknownOwner = "unknown";
 // The ID of derive_cluster_id is shorter than a drawn one.
 constexpr size_t kDrawnIdSize = 16;
-// These are written only after the identity, so without one they come from version 0.1.0.
+// These are written only after the identity, so without one they come from version 0.1.0. They include every
+// file whose data is modified in place.
 constexpr std::array kStateNames = {"commit_records", "catalog_position", "acknowledged_position", "etcd"};
 constexpr Duration kLockTimeout = 3s;
 
@@ -108,6 +110,7 @@ void claim_data_directory(const Path& directory, const std::string& cluster_id) 
     evaluate_failpoint("migration.before_identity");
     write_identity(directory, cluster_id);
   }
+  for (const char* name : kStateNames) break_hard_links(directory / name);
   std::ranges::for_each(list_foreign_directories(directory), label_foreign_directory);
 }
 

@@ -64,11 +64,34 @@ void move_into_first_disk(const Path& data_directory, const Path& disk_directory
   sync_directory(data_directory);
 }
 
+// `cluster init` divides a host's disks among its workers without seeing their links. Returns the disks of `config`
+// after each disk that a worker's data directory links to has been reassigned to that worker.
+std::vector<Path> reassign_linked_disks(const ProcessConfig& config) {
+  std::vector<Path> directories = config.disk_directories;
+  const Path host_directory = config.path.parent_path().parent_path();
+  if (!fs::exists(host_directory / "cluster.json")) return directories;
+  const Json layout = Json::parse(read_file(host_directory / "cluster.json"));
+  std::error_code error;
+  const Path own_target = fs::is_symlink(config.data_directory, error) ? resolve_links(config.data_directory) : Path();
+  for (const Json& process : layout.at("processes")) {
+    if (process.at("role") != "worker" || process.at("machine") != config.machine || process.at("id") == config.id)
+      continue;
+    const Path link = host_directory / process.at("data_directory").get<std::string>();
+    if (fs::is_symlink(link, error))
+      std::erase_if(directories, [&](const Path& disk) { return resolve_links(disk) == resolve_links(link); });
+    for (const std::string& disk : process.value("disks", std::vector<std::string>())) {
+      if (!own_target.empty() && resolve_links(disk) == own_target) directories.emplace_back(disk);
+    }
+  }
+  return directories;
+}
+
 }  // namespace
 
 std::vector<Path> prepare_disk_directories(const ProcessConfig& config) {
   const Path& data_directory = config.data_directory;
-  std::vector<Path> directories = config.disk_directories;
+  if (config.disk_directories.empty()) return {data_directory};
+  std::vector<Path> directories = reassign_linked_disks(config);
   if (directories.empty()) return {data_directory};
   std::error_code error;
   if (directories[0].parent_path() == data_directory && !fs::exists(fs::symlink_status(directories[0], error)))
