@@ -43,6 +43,7 @@ constexpr Duration kDamageRetryDelay = 30s;
 constexpr Duration kAuditInterval = 10min;
 constexpr Duration kRevisionCheckInterval = 1s;
 
+constexpr const char* kNoQuorumReason = "etcd has no quorum or does not answer";
 constexpr const char* kUnsealedReason =
     "its database starts alone and has no key seals (version 0.3.1 or earlier wrote it), so a key that damage hid "
     "would go unnoticed: run `tercet cluster recover --force` to accept it, or restore the backup at its original path "
@@ -433,8 +434,9 @@ class Supervisor {
       return monitor_serving_member(*status);
     }
     MemberStatus state{.is_running = true,
+                       .is_waiting = state_.is_waiting,
                        .next_voter_index = state_.next_voter_index,
-                       .detail = has_served_ ? "etcd has no quorum or does not answer" : state_.detail};
+                       .detail = has_served_ && !state_.is_waiting ? kNoQuorumReason : state_.detail};
     set_state(state);
     const std::vector<MemberView> views = observe_members();
     const MemberView& own_view = views[config_.index];
@@ -443,6 +445,13 @@ class Supervisor {
       if (views[index].status.is_serving && views[index].status.generation == own_view.status.generation) {
         return finish_rejoin(index);
       }
+    }
+    // The next voter can get evidence against this log from workers that were silent when this member started.
+    const bool is_log_rejected =
+        state.next_voter_index && views[*state.next_voter_index].status.block_cause == BlockCause::kLostLog;
+    if (std::exchange(state.is_waiting, is_log_rejected) != is_log_rejected) {
+      state.detail = is_log_rejected ? views[*state.next_voter_index].status.detail : kNoQuorumReason;
+      set_state(state);
     }
     if (std::ranges::all_of(views, [](const MemberView& view) { return view.status.is_running; })) {
       is_first_voter_ = false;
