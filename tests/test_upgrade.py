@@ -4,17 +4,22 @@ import itertools
 import json
 import re
 import shutil
+from collections import Counter
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from faults.network import IsolatedCluster, has_network_namespaces
 from support.cluster import Cluster, wait_until
+from support.daily_log import SCHEMA as LOG_SCHEMA
+from support.daily_log import get_reuse_counts
 from support.data import REPOSITORY_DIRECTORY
 from support.etcd import damage_database
 from support.http_api import send_request
 from support.storage import (
     DAY_MS,
     assert_dataset_equals,
+    build_sort_job,
     count_rows,
     expire_before,
     generate_rows,
@@ -23,7 +28,7 @@ from support.storage import (
     restart_worker,
     select_from,
 )
-from upgrade import create_storage_fixture
+from upgrade import create_disks_fixture, create_storage_fixture
 from upgrade.archives import extract_archive
 from upgrade.create_fixture import JOBS, RETENTION_SECONDS, SCHEMAS, get_archive_path
 
@@ -171,6 +176,46 @@ def test_member_lists_index_files_and_an_export_of_the_release_stay_usable(reque
     cluster.run_command("batch", "repair", "export", "--output", export_directory)
     expected_rows = count_rows([tables[0][: create_storage_fixture.EXPORT_ROW_COUNT]])
     assert count_rows(read_parts(export_directory / "all")) == expected_rows
+
+
+def check_disks_fixture(cluster, directory):
+    """Check every record, table, summary and token that create_disks_fixture has stored."""
+    tables = [pq.read_table(path) for path in sorted(directory.glob("day-*.parquet"))]
+    records = pa.concat_tables(tables)
+    cluster.oracle.set_dataset("log", LOG_SCHEMA, records)
+    cluster.run_checked_batch([build_sort_job("log")])
+    for day, table in enumerate(tables):
+        assert cluster.ingest_files("log", [cluster.write_table(table)], "--batch-id", day)["duplicate"]
+    jobs = create_disks_fixture.INCREMENTAL_JOBS
+    assert get_reuse_counts(cluster.run_checked_batch(jobs)) == {job["name"]: (len(records), 0) for job in jobs}
+
+    processes = json.loads((cluster.cluster_directory / "cluster.json").read_text())["processes"]
+    reader, revoked = (Cluster(cluster.create_path()) for _ in range(2))
+    for client, name in [(reader, "reader"), (revoked, "revoked")]:
+        shutil.copytree(directory / name, client.cluster_directory)
+        path = client.cluster_directory / "cluster.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"processes": processes}))
+        (client.cluster_directory / "credentials/token").chmod(0o600)
+    batch_id = reader.run_json("totals", "log", "--group-by", "services(port)")["batch_id"]
+    counts = {row["services_port"]: row["count"] for row in reader.run_json("batch", "results", batch_id)}
+    assert counts == Counter(create_disks_fixture.SERVICES.get(port, "") for port in records["port"].to_pylist())
+    assert reader.run_json("dataset", "drop", "log", expected_status=1)["error"]["code"] == "permission_denied"
+    assert revoked.run_json("dataset", "list", expected_status=1)["error"]["code"] == "unauthenticated"
+
+
+def test_disks_tokens_tables_and_summaries_of_the_release_stay_usable(request, tmp_path):
+    cluster = Cluster(tmp_path)
+    request.addfinalizer(cluster.close_cluster)
+    extract_archive(cluster, create_disks_fixture.get_archive_path("0.4.0"))
+    kill_migration(cluster, "metadata.before_cold_start")  # Creates certificates for the new addresses.
+    shutil.copyfile(tmp_path / "token", cluster.cluster_directory / "credentials/token")
+    cluster.run_command("cluster", "up")
+    cluster.wait_until_healthy()
+    check_disks_fixture(cluster, tmp_path)
+    cluster.run_command("cluster", "finalize")
+    cluster.stop_cluster()
+    cluster.run_command("cluster", "up")
+    check_disks_fixture(cluster, tmp_path)
 
 
 @pytest.mark.parametrize("cluster", [("0.3.1", 1)], indirect=True, ids=str)

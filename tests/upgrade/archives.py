@@ -8,7 +8,7 @@ import tarfile
 
 def write_archive(cluster, output_directory, archive_path):
     """Archive `output_directory` together with the cluster's directory, without its credentials."""
-    omitted_names = shutil.ignore_patterns("credentials", "logs", "*.tmp")
+    omitted_names = shutil.ignore_patterns("credentials", "logs", "*.tmp", "reserved_space")
     shutil.copytree(cluster.cluster_directory, output_directory / "cluster", ignore=omitted_names)
     for path in output_directory.rglob("*.wal"):  # etcd fills each log file with zeros in advance.
         content = path.read_bytes()
