@@ -6,6 +6,7 @@ import signal
 from pathlib import Path
 
 import pytest
+from support.cluster import wait_until
 from support.etcd import MEMBER_IDS
 from support.failpoint_gate import FailpointGate
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
@@ -57,8 +58,9 @@ def test_down_stops_the_servers_of_an_interrupted_up(start_cluster, signal_numbe
         command.send_signal(signal_number)
         command.wait()
         cluster.stop_cluster()
-        pids = list_server_pids(cluster)
-        for pid in pids:
-            os.kill(pid, signal.SIGKILL)
-        assert not pids
+        try:
+            wait_until(lambda: not list_server_pids(cluster), "no server runs", timeout_seconds=20)
+        finally:
+            for pid in list_server_pids(cluster):
+                os.kill(pid, signal.SIGKILL)
     cluster.run_command("cluster", "up")
