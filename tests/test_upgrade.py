@@ -178,8 +178,8 @@ def test_member_lists_index_files_and_an_export_of_the_release_stay_usable(reque
     assert count_rows(read_parts(export_directory / "all")) == expected_rows
 
 
-def check_disks_fixture(cluster, directory):
-    """Check every record, table, summary and token that create_disks_fixture has stored."""
+def check_disks_fixture(cluster, directory, is_reuse_expected):
+    """Check every record, table and token that create_disks_fixture has stored, and its incremental jobs."""
     tables = [pq.read_table(path) for path in sorted(directory.glob("day-*.parquet"))]
     records = pa.concat_tables(tables)
     cluster.oracle.set_dataset("log", LOG_SCHEMA, records)
@@ -187,7 +187,8 @@ def check_disks_fixture(cluster, directory):
     for day, table in enumerate(tables):
         assert cluster.ingest_files("log", [cluster.write_table(table)], "--batch-id", day)["duplicate"]
     jobs = create_disks_fixture.INCREMENTAL_JOBS
-    assert get_reuse_counts(cluster.run_checked_batch(jobs)) == {job["name"]: (len(records), 0) for job in jobs}
+    expected_counts = (len(records), 0) if is_reuse_expected else (0, len(records))
+    assert get_reuse_counts(cluster.run_checked_batch(jobs)) == {job["name"]: expected_counts for job in jobs}
 
     processes = json.loads((cluster.cluster_directory / "cluster.json").read_text())["processes"]
     reader, revoked = (Cluster(cluster.create_path()) for _ in range(2))
@@ -203,19 +204,25 @@ def check_disks_fixture(cluster, directory):
     assert revoked.run_json("dataset", "list", expected_status=1)["error"]["code"] == "unauthenticated"
 
 
-def test_disks_tokens_tables_and_summaries_of_the_release_stay_usable(request, tmp_path):
+def test_disks_tokens_tables_and_summaries_of_the_release_open_whole(request, tmp_path):
     cluster = Cluster(tmp_path)
     request.addfinalizer(cluster.close_cluster)
     extract_archive(cluster, create_disks_fixture.get_archive_path("0.4.0"))
+    summary_paths = list(cluster.cluster_directory.glob("data/*/disk-*/summaries/*/*"))
+    assert summary_paths
     kill_migration(cluster, "metadata.before_cold_start")  # Creates certificates for the new addresses.
     shutil.copyfile(tmp_path / "token", cluster.cluster_directory / "credentials/token")
     cluster.run_command("cluster", "up")
     cluster.wait_until_healthy()
-    check_disks_fixture(cluster, tmp_path)
+    # The summaries of 0.4.0 do not identify their history, so docs/incremental.md says that they are not reused.
+    check_disks_fixture(cluster, tmp_path, is_reuse_expected=False)
+    wait_until(lambda: not any(path.exists() for path in summary_paths), "the release's summary files are deleted")
     cluster.run_command("cluster", "finalize")
+    cluster.run_checked_batch(create_disks_fixture.INCREMENTAL_JOBS)
     cluster.stop_cluster()
     cluster.run_command("cluster", "up")
-    check_disks_fixture(cluster, tmp_path)
+    cluster.wait_until_healthy()
+    check_disks_fixture(cluster, tmp_path, is_reuse_expected=True)
 
 
 @pytest.mark.parametrize("cluster", [("0.3.1", 1)], indirect=True, ids=str)
