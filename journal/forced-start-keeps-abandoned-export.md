@@ -8,6 +8,6 @@ After two more ingests, an incremental sort succeeds. Its export has an abandone
 **Cause.** An export's origin is a dataset ID and a sequence. `CatalogService::accept_history` keeps the generation, and so that ID, while the
 abandoned sequences go to other changes. A restored backup has the same defect.
 
-**Test.** `open_operations_finds: incremental_export_after_a_forced_start_has_no_abandoned_rows`.
+**Fix.** An export's origin includes the hash of the term that issued its sequence, as after a restore.
 
-**Open.**
+**Test.** `test_incremental_export_after_a_forced_start_has_no_abandoned_rows` in `tests/test_kept_work_identity.py`.
