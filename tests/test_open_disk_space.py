@@ -49,14 +49,13 @@ def test_an_accepted_shuffle_fits_on_several_disks(start_cluster, tmp_path, job)
         assert report["state"] in ("succeeded", "refused"), report["error"]
 
 
-@mark_open_bug("the space check omits spill files", is_strict=False)
-@pytest.mark.parametrize("shuffle_count", [2.7, 2.9, 3.05, 3.2])
-def test_an_accepted_grouped_job_has_space_for_its_spills(start_cluster, shuffle_count):
-    cluster = start_on_small_disks(start_cluster, 2, 96 << 20, memory="32MiB", thread_count=2)
+@mark_open_bug("no space check covers a grouped job that keeps summaries")
+def test_an_incremental_grouped_job_that_cannot_fit_is_refused(start_cluster):
+    cluster = start_on_small_disks(start_cluster, 2, 96 << 20, memory="32MiB")
     ingest_random_values(cluster, "t", 1_500_000)
     cluster.wait_until_healthy()
-    limit_free_space(cluster, int(shuffle_count * 1_500_000 * 8 / 2))
-    report = try_job(cluster, TOTALS_JOB, stall_timeout_seconds=10)
+    limit_free_space(cluster, 4 << 20)
+    report = try_job(cluster, TOTALS_JOB | {"order_by": "count", "limit": 1}, incremental=True, stall_timeout_seconds=5)
     with raise_as_bug():
         assert report["state"] in ("succeeded", "refused"), report["error"]
 

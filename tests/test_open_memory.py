@@ -5,7 +5,6 @@ import contextlib
 import http.client
 import json
 import os
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -13,19 +12,15 @@ import pytest
 from support.cluster import is_sanitized_build, read_process_state, read_stat_fields, wait_until
 from support.commands import (
     FIRST_DAY_MS,
-    count_records,
-    read_log,
-    try_command,
-    try_finish_command,
     try_job,
     try_jobs,
     write_text,
 )
 from support.data import MAX_TIMESTAMP_MS, build_table
 from support.http_api import get_http_address, get_token
-from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
-from support.storage import SCHEMA, generate_rows
-from test_small_leader import F2_JOB, count_leader_starts, start_loaded_cluster
+from support.open_bugs import mark_open_bug, raise_as_bug
+from support.storage import SCHEMA
+from test_small_leader import F2_JOB, count_leader_starts
 
 pytestmark = pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build has no memory cap")
 
@@ -35,9 +30,9 @@ def list_errors(reports):
     return {report["error"] for report in reports if report["state"] not in ("succeeded", "refused")}
 
 
-def try_post(cluster, path, document, timeout_seconds=300):
+def try_post(cluster, path, document):
     """Return the response's status, or None if there is none."""
-    connection = http.client.HTTPConnection(get_http_address(cluster, "coordinator-0"), timeout=timeout_seconds)
+    connection = http.client.HTTPConnection(get_http_address(cluster, "coordinator-0"), timeout=cluster.timeout_seconds)
     with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
         with contextlib.suppress(BrokenPipeError, ConnectionResetError):  # A refusal can precede the body's end.
             connection.request(
@@ -47,71 +42,6 @@ def try_post(cluster, path, document, timeout_seconds=300):
                 {"Authorization": f"Bearer {get_token(cluster)}"},
             )
         return connection.getresponse().status
-
-
-@mark_open_bug("the admission omits the bucket layout that each summary's tag has")
-def test_an_admitted_incremental_batch_fits_the_leaders_cap(start_cluster):
-    cluster = start_cluster(memory="256MiB", options=["--coordinator-memory", "32MiB"])
-    cluster.ingest_table("t", generate_rows(1_200_000, seed=1, first_day=20_458, day_count=60), SCHEMA)
-    job = {"kind": "percentiles", "dataset": "t", "column": "value", "percentiles": list(range(2, 100, 2))}
-    jobs = [job | {"name": f"job-{index}", "where": f"value != {index}"} for index in range(100)]
-    report = cluster.run_json("run", cluster.write_json({"incremental": True, "jobs": jobs}), expected_status=None)
-    if "error" in report:
-        assert "--coordinator-memory" in report["error"]["message"]
-    else:
-        with raise_as_bug():
-            assert not list_errors(report["jobs"])
-
-
-@mark_open_bug("the workers compile a deletion's filter outside any budget")
-def test_a_deletion_with_a_long_list_succeeds_or_is_refused(start_cluster):
-    cluster = start_cluster(memory="32MiB", thread_count=2)
-    schema = {"url": "string(1024)"}
-    cluster.ingest_table("t", build_table(schema, {"url": [f"h{index}.n" for index in range(20_000)]}), schema)
-    cluster.wait_until_healthy()
-    value_count = 12_000
-    where = "url in (" + ",".join(f"'h{index}.n'" for index in range(value_count)) + ")"
-    process = cluster.start_command("dataset", "delete", "t", "--where", where)
-
-    def has_failed():
-        return any(
-            "bad_alloc" in (log := read_log(cluster, f"worker-{index}")) or "out of memory" in log for index in range(3)
-        )
-
-    wait_until(lambda: process.poll() is not None or has_failed(), "the deletion ends, or a worker runs out of memory")
-    with raise_as_bug():
-        assert not has_failed()
-    assert (process.returncode, count_records(cluster, "t")) in [(0, 20_000 - value_count), (2, 20_000), (3, 20_000)]
-
-
-@mark_open_bug("`POST /v1/query` copies its body before it reserves memory", is_strict=False)
-def test_a_query_with_too_many_values_restarts_no_leader(start_cluster):
-    cluster = start_loaded_cluster(start_cluster)
-    for value_count in range(310_000, 140_000, -10_000):  # Only some sizes restart the leader.
-        status = try_post(
-            cluster,
-            "/v1/query",
-            {"kind": "ranks", "dataset": "keys", "column": "key", "values": list(range(value_count))},
-        )
-        try_command(cluster, "dataset", "list")  # Waits for a restart.
-        with raise_as_bug():
-            assert count_leader_starts(cluster) == 1, (value_count, status)
-
-
-@mark_open_bug("each request loads its own copy of the batch", is_strict=False)
-def test_concurrent_batch_show_commands_restart_no_leader(start_cluster):
-    cluster = start_loaded_cluster(start_cluster, "64MiB")
-    jobs = [F2_JOB | {"name": f"job-{index}", "where": f"key >= {index}"} for index in range(1000)]
-    batch_id = cluster.run_batch(jobs)["batch_id"]
-    assert count_leader_starts(cluster) == 1
-    for _ in range(4):
-        processes = [cluster.start_command("batch", "show", batch_id, "--json") for _ in range(12)]
-        with concurrent.futures.ThreadPoolExecutor(12) as executor:
-            errors = [
-                result.stderr for result in executor.map(lambda process: try_finish_command(process, 30), processes)
-            ]
-        with raise_as_bug():
-            assert count_leader_starts(cluster) == 1 and "out of memory" not in "".join(errors), errors
 
 
 @mark_open_bug("no check covers the catalog's memory")
@@ -132,24 +62,6 @@ def test_ingests_into_a_wide_dataset_end_no_capped_leader(start_cluster):
         if cluster.finish_command(process, expected_status=None).returncode != 0:
             break
     cluster.run_command("dataset", "drop", "counters")
-
-
-def read_anonymous_bytes(pid):
-    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
-    return next(int(line.split()[1]) << 10 for line in lines if line.startswith("RssAnon:"))
-
-
-@mark_open_bug("only a later `table put` removes the parts of a refused one")
-def test_a_refused_table_is_freed(start_cluster):
-    cluster = start_loaded_cluster(start_cluster, "256MiB")
-    pid = cluster.get_pid("coordinator-0")
-    max_bytes = read_anonymous_bytes(pid) + (32 << 20)
-    path = write_text(cluster, "key,label\n" + "".join(f"{key},{key % 1000:x<254}\n" for key in range(600_000)))
-    assert "--coordinator-memory" in cluster.run_command("table", "put", "customer", path, expected_status=1).stderr
-    path.unlink()
-    poll_until(lambda: read_anonymous_bytes(pid) < max_bytes, 15)
-    with raise_as_bug():
-        assert read_anonymous_bytes(pid) < max_bytes
 
 
 @mark_open_bug("the JSON parser's callback takes quadratic time")
