@@ -50,12 +50,19 @@ def test_an_accepted_shuffle_fits_on_several_disks(start_cluster, tmp_path, job)
 
 
 @mark_open_bug("the space check omits the spills of a grouped job that keeps summaries")
-def test_an_incremental_grouped_job_that_cannot_fit_is_refused(start_cluster):
+def test_an_incremental_grouped_job_that_cannot_fit_is_refused(start_cluster, tmp_path):
     cluster = start_on_small_disks(start_cluster, 2, 96 << 20, memory="32MiB")
     ingest_random_values(cluster, "t", 900_000)  # A job with over a million groups keeps no summaries.
     cluster.wait_until_healthy()
     limit_free_space(cluster, 7_700_000)  # Enough for the shuffle, but not for its spills.
-    report = try_job(cluster, TOTALS_JOB | {"order_by": "count", "limit": 1}, incremental=True, stall_timeout_seconds=5)
+    report = try_job(
+        cluster,
+        TOTALS_JOB | {"order_by": "count", "limit": 1},
+        "--output",
+        tmp_path / "output",
+        incremental=True,
+        stall_timeout_seconds=5,
+    )
     with raise_as_bug():
         assert report["state"] in ("succeeded", "refused"), report["error"]
 
@@ -127,7 +134,7 @@ def test_a_deletion_beside_a_held_snapshot_leaves_space_for_ingests(start_cluste
 
 @mark_open_bug("a separation fails if the filter matches a whole group")
 def test_a_deletion_of_a_whole_group_succeeds_on_full_disks(start_cluster):
-    cluster = start_on_small_disks(start_cluster, 3, 67_700_000)  # Enough for the shuffle, but not for its spills.
+    cluster = start_on_small_disks(start_cluster, 3, 64 << 20)
     configure_storage(cluster, groups_per_worker=1)
     schema = {"time": "timestamp", "value": "u64", "customer": "u8"}
     customers = pa.array(np.arange(20_000) % 100, pa.uint8())
