@@ -8,6 +8,6 @@ Every ingest then fails, also after `cluster restart`, while `cluster wait` succ
 **Cause.** `WorkerRegistry::drain_worker` releases the lock between `check_remaining_domains` and `set_draining`, so both checks pass.
 Each later request fails that check.
 
-**Test.** `open_operations_finds: concurrent_decommissions_leave_two_machines`. It is not strict, since it depends on a race.
+**Fix.** One mutex spans the check and the drain or removal.
 
-**Open.**
+**Test.** `test_concurrent_decommissions_leave_two_machines` in `tests/test_worker_departures.py`.

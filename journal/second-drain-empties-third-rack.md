@@ -9,6 +9,6 @@ the ingest's error names a dead coordinator's refused connection instead of the 
 **Cause.** `remove_workers` demands three racks, but counts draining workers. The leader's `check_remaining_domains` omits them, but demands only
 two domains. In `ClusterClient::call_api`, any `kUnavailable` error replaces the last one.
 
-**Test.** `open_operations_finds: successive_drains_leave_three_racks`.
+**Fix.** The leader, which knows the draining workers, refuses to empty one of the last three racks.
 
-**Open.**
+**Test.** `test_successive_drains_leave_three_racks` in `tests/test_worker_departures.py`.

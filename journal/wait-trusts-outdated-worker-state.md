@@ -9,6 +9,6 @@ process as `up`. This happened in 6 of 8 restarts. The documented restart and up
 **Cause.** `read_cluster_status` takes a worker's state from the leader, which reports `up` until `kReconnectTimeout` has passed. The
 comparison of pids in `apply_leader_view` covers only the processes of the command's own machine.
 
-**Test.** `open_operations_finds: wait_fails_just_after_a_remote_worker_has_stopped`.
+**Fix.** The leader counts each worker's heartbeats, and in a deployment `cluster wait` needs one from each since it began. That takes up to a heartbeat interval more. A leader of 0.4.0 has no count.
 
-**Open.**
+**Test.** `test_wait_fails_just_after_a_remote_worker_has_stopped` in `tests/test_worker_departures.py`.

@@ -203,6 +203,7 @@ uint64_t Membership::record_heartbeat(const WorkerDescription& description, cons
     ++version_;
   }
   entry.load = load;
+  ++entry.heartbeat_count;
   entry.disk_error.clear();
   const bool is_reconciled = reconciled_incarnations_[description.id] == description.incarnation;
   set_state(entry, is_reconciled ? WorkerState::kUp : WorkerState::kRecovering);

@@ -29,7 +29,8 @@ struct WorkerInfo {
   // Of its current outage: how long earlier leaders observed it, and how much of it the record in etcd has.
   Duration inherited_down_duration{};
   Duration stored_down_duration{};
-  bool has_slow_link = false;  // Writers and readers of segments prefer other workers.
+  bool has_slow_link = false;    // Writers and readers of segments prefer other workers.
+  uint64_t heartbeat_count = 0;  // That this leader has received.
 };
 
 // Returns each member's WorkerInfo::stored_down_duration, which is 0 unless it has been down for about 3 s.

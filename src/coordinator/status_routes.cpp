@@ -88,6 +88,7 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
          {"state", get_worker_state_name(worker.state)},
          {"version", description.release.empty() ? Json() : Json(description.release)},
          {"is_draining", worker.is_draining},
+         {"heartbeat_count", worker.heartbeat_count},
          {"thread_count", description.thread_count},
          {"memory_bytes", description.memory_cap_bytes},
          {"peak_memory_bytes", worker.load.peak_memory_bytes},

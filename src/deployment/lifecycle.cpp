@@ -78,6 +78,25 @@ std::string describe_unavailable_processes(const ClusterStatus& cluster) {
                      first.detail.empty() ? "" : ": ", first.detail);
 }
 
+// The leader takes a worker that has just ended for up. This tells the workers that it has heard from since.
+class HeartbeatWatch {
+ public:
+  // Returns a worker that has sent no heartbeat since the first call, or an empty string.
+  std::string find_silent_worker(const Json& leader_view) {
+    std::string silent_id;
+    for (const Json& worker : leader_view.at("workers")) {
+      if (!worker.contains("heartbeat_count") || worker.at("state") != "up") continue;  // Release 0.4.0 has no count.
+      const std::pair<uint64_t, uint64_t> position(leader_view.at("epoch"), worker["heartbeat_count"]);
+      if (first_positions_.try_emplace(worker.at("id"), position).first->second == position)
+        silent_id = worker.at("id");
+    }
+    return silent_id;
+  }
+
+ private:
+  std::map<std::string, std::pair<uint64_t, uint64_t>> first_positions_;  // The epoch and the count, by worker.
+};
+
 std::vector<ProcessEntry> list_managed_processes(const ClusterLayout& layout) {
   auto processes = layout.processes | std::views::filter(std::bind_front(&ClusterLayout::is_managed, &layout)) |
                    std::ranges::to<std::vector>();
@@ -227,9 +246,13 @@ void restart_cluster(const ClusterLayout& layout, Duration timeout, const Progre
 
 ClusterStatus wait_until_healthy(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress) {
   const auto task_deadline = Clock::now() + std::min(timeout / 2, kLowBudgetTaskTimeout);
+  HeartbeatWatch heartbeats;
   return wait_for_status(layout, timeout, show_progress, [&](const ClusterStatus& cluster) {
     std::string reason = describe_unavailable_processes(cluster);
     if (!reason.empty()) return reason;
+    // The status of a local cluster comes from its processes.
+    if (const std::string id = layout.is_local ? "" : heartbeats.find_silent_worker(cluster.leader_view); !id.empty())
+      return id + " has sent no heartbeat since this command began";
     const Json& segment_count = cluster.leader_view.at("under_replicated_segment_count");
     if (segment_count != 0) return format_json(segment_count) + " segments are under-replicated";
     if (Clock::now() < task_deadline && cluster.leader_view.value("has_low_budget_tasks", false))

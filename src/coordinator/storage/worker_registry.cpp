@@ -101,9 +101,15 @@ void WorkerRegistry::check_remaining_domains(WorkerId id) {
   for (const auto& [other_id, other] : replicas_.get_workers()) {
     if (other_id != id && other.is_member && !other.info.is_draining) domains.insert(other.domain);
   }
-  if (domains.size() >= kAcknowledgedCopyCount) return;
-  throw_error(ErrorCode::kConflict, "without worker {}, fewer than {} {} would remain", id, kAcknowledgedCopyCount,
-              replicas_.get_worker(id).info.description.rack.empty() ? "machines" : "racks");
+  const StorageWorker& worker = replicas_.get_worker(id);
+  const bool has_racks = !worker.info.description.rack.empty();
+  // With the last worker of a third rack, the cluster would lose its ability to ingest without one rack.
+  const bool empties_rack =
+      has_racks && worker.is_member && !worker.info.is_draining && !domains.contains(worker.domain);
+  const size_t min_domain_count = kAcknowledgedCopyCount + (empties_rack ? 1 : 0);
+  if (domains.size() >= min_domain_count) return;
+  throw_error(ErrorCode::kConflict, "without worker {}, fewer than {} {} would remain", id, min_domain_count,
+              has_racks ? "racks" : "machines");
 }
 
 bool WorkerRegistry::is_recorder_replaced(WorkerId id) const {
@@ -115,6 +121,7 @@ bool WorkerRegistry::is_recorder_replaced(WorkerId id) const {
 DrainProgress WorkerRegistry::drain_worker(WorkerId id, std::string_view token_name) {
   // A running ingest learns of a drain when it renews its lease, every second. Its last write is reported later.
   constexpr Duration kUploadReportDuration = 2s + kMaxStorageSyncInterval;
+  std::unique_lock departure_lock(departure_mutex_);
   Lock lock = catalog_.lock_for_serving();
   if (catalog_.get_catalog().removed_workers.contains(id)) return {.is_finished = true};
   check_remaining_domains(id);
@@ -125,6 +132,7 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id, std::string_view token_n
     membership_.set_draining(id, true);
     log_audit_event(token_name, "worker.drain", info->description.name);
   }
+  departure_lock.unlock();
   lock.lock();
   if (is_starting) last_drain_start_time_ = Clock::now();
   // A new leader knows neither when an earlier drain started, nor which uploads have a client.
@@ -151,6 +159,7 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id, std::string_view token_n
 }
 
 void WorkerRegistry::remove_worker(WorkerId id, bool is_configured, std::string_view token_name) {
+  std::unique_lock departure_lock(departure_mutex_);
   Lock lock = catalog_.lock_for_serving();
   if (!catalog_.get_catalog().removed_workers.contains(id)) {
     if (!is_configured && !membership_.find_worker(id) && !catalog_.get_catalog().members.contains(id)) return;
@@ -165,6 +174,7 @@ void WorkerRegistry::remove_worker(WorkerId id, bool is_configured, std::string_
     check_remaining_domains(id);
     append_removal(id, token_name);
   }
+  departure_lock.unlock();
   const uint64_t index = catalog_.get_catalog().position.index;
   if (!catalog_.wait_until_recorded(lock, index) && catalog_.get_recorded_position().index < index) {
     throw_error(ErrorCode::kUnavailable, "the removal of worker {} is not recorded in {} failure domains yet", id,

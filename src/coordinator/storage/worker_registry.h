@@ -53,6 +53,8 @@ class WorkerRegistry {
   std::set<WorkerId> requested_drain_ids_;  // The workers whose drain was requested from this leader.
   std::optional<uint64_t> loaded_generation_;
   std::optional<uint64_t> stored_version_;
+  // Held from check_remaining_domains until the drain or removal is visible. It precedes the catalog's lock.
+  std::mutex departure_mutex_;
 };
 
 }  // namespace tercet

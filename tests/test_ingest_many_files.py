@@ -1,0 +1,22 @@
+"""A day of files from 500 routers fits the ingest client's memory."""
+
+import os
+
+import pytest
+from support.cluster import is_sanitized_build
+from test_ingest import ingest_within_memory_limit
+
+HEADER = "start_time,duration_ms,src_addr,dst_addr,src_port,dst_port,protocol,tcp_flags,packets,bytes,exporter_id\n"
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer adds memory")
+def test_the_commit_of_144000_files_stays_under_512_mib(start_cluster, tmp_path):
+    cluster = start_cluster()
+    for router in range(500):
+        path = tmp_path / f"spool/router-{router:04}/flows-20260105-0000.csv"
+        path.parent.mkdir(parents=True)
+        path.write_text(HEADER + f"2026-01-05T00:00:00Z,1,10.0.0.1,10.0.0.2,1,2,6,0,1,40,{router}\n")
+        for interval in range(1, 288):
+            os.link(path, path.with_name(f"flows-20260105-{interval:04}.csv"))
+    receipt = ingest_within_memory_limit(cluster, "flows", tmp_path / "spool", "--batch-id", "day")
+    assert receipt["record_count"] == 500 * 288
