@@ -1,0 +1,16 @@
+# A repeated expiry without request_id returns an earlier result (CO4)
+
+**Found by** core tester (a model).
+
+**Symptom.** `POST /v1/datasets/NAME/expire` with a relative time, such as `{"before": "today-30d"}`, returns
+`is_finished: false`, and its client does not poll again. An equal request within 24 hours of that operation's end gets
+`is_finished: true` with the earlier `sequence` and `removed_record_count`, and removes nothing. The CLI is not affected,
+since it sends a `request_id`.
+
+**Cause.** `poll_request` (`src/coordinator/storage/dataset_routes.cpp`) keeps the uncollected result under the body's
+text, although that text resolves to another time by then. Only `compact`, `replace` and `delete` discard a result after
+later ingests.
+
+**Test.** `test_equal_relative_expiry_after_an_uncollected_one_removes_records` in `tests/test_open_core_finds.py`.
+
+**Status.** Open.
