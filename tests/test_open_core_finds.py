@@ -28,6 +28,14 @@ def list_parts(directory):
     return [directory / part["file"] for part in json.loads((directory / "_manifest.json").read_text())["parts"]]
 
 
+def start_paused_file_ingest(cluster, path, *options):
+    """Return the process of an ingest of `path` without --schema, once it has stopped before its commit."""
+    cluster.set_failpoint("ingest.before_commit", "once pause")
+    process = cluster.start_command("ingest", "t", path, "--json", *options)
+    wait_until(lambda: read_process_state(process.pid) == "T", "the ingest stops at ingest.before_commit")
+    return process
+
+
 def get_record_count(cluster):
     return cluster.run_json("dataset", "describe", "t")["record_count"]
 
@@ -76,16 +84,9 @@ def test_skip_stored_detects_a_commit_with_the_previous_schema(start_cluster):
     cluster = start_cluster()
     ingest_rows(cluster, "t", generate_rows(1, seed=1))
     path = cluster.write_table(generate_rows(100, seed=2))
-
-    def start_paused_file_ingest(*options):
-        cluster.set_failpoint("ingest.before_commit", "once pause")
-        process = cluster.start_command("ingest", "t", path, "--json", *options)
-        wait_until(lambda: read_process_state(process.pid) == "T", "the ingest stops at ingest.before_commit")
-        return process
-
-    first_process = start_paused_file_ingest("--batch-id", "first")
+    first_process = start_paused_file_ingest(cluster, path, "--batch-id", "first")
     cluster.run_command("dataset", "add-column", "t", "site", "--type", "u8", "--default", 0)
-    second_process = start_paused_file_ingest("--skip-stored")
+    second_process = start_paused_file_ingest(cluster, path, "--skip-stored")
     first_process.send_signal(signal.SIGCONT)
     finish_ingest(cluster, first_process)
     second_process.send_signal(signal.SIGCONT)
@@ -122,3 +123,34 @@ def test_equal_relative_expiry_after_an_uncollected_one_removes_records(start_cl
     wait_until(lambda: send_expiry()["is_finished"], "the second expiry ends")
 
     assert get_record_count(cluster) == 1
+
+
+@mark_open_bug("retraction-recreates-dropped-dataset")
+def test_retraction_that_overlaps_a_drop_creates_no_dataset(start_cluster):
+    cluster = start_cluster()
+    table = generate_rows(100, seed=1)
+    ingest_rows(cluster, "t", table)
+    process = start_paused_file_ingest(cluster, cluster.write_table(table), "--retract")
+    cluster.run_command("dataset", "drop", "t")
+    process.send_signal(signal.SIGCONT)
+    cluster.finish_command(process, expected_status=None)
+
+    assert cluster.run_json("dataset", "list")["datasets"] == []
+
+
+@mark_open_bug("manifest-checksum-omits-addresses")
+def test_export_keeps_nothing_after_an_edit_of_the_address_encoding(start_cluster):
+    cluster = start_cluster()
+    directory, random = cluster.create_path(), np.random.default_rng(1)
+    batch_path = cluster.write_json({"jobs": [build_incremental_sort("sort", ["host"])]})
+    cluster.ingest_table("t", generate_records(random, days=[0], record_count=100), DAILY_LOG_SCHEMA)
+    cluster.run_command("run", batch_path, "--output", directory, "--addresses", "text")
+    manifest_path = directory / "sort/_manifest.json"
+    manifest = json.loads(manifest_path.read_text())
+    del manifest["addresses"]
+    manifest_path.write_text(json.dumps(manifest))
+    cluster.ingest_table("t", generate_records(random, days=[1], record_count=100), DAILY_LOG_SCHEMA)
+
+    cluster.run_command("run", batch_path, "--output", directory)
+
+    assert len({pq.read_schema(path).field("host").type for path in list_parts(directory / "sort")}) == 1
