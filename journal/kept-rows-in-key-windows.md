@@ -1,6 +1,6 @@
 # An incremental sort in key windows failed its verification
 
-**Found by** an independent check (a model), in 4 of 15 histories.
+**Found by** an independent check (a model), in 4 of 15 histories, and again by the core tester (a model).
 
 **Symptom.** A night after the loss of exported files, or a `batch repair`, failed with "the input has record_count=28073, but the parts account
 for 24421". Nothing wrong was published.

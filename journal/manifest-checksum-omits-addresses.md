@@ -9,6 +9,6 @@ keep nothing. The address column is then text in the kept files and binary in th
 **Cause.** `compute_manifest_checksum` (`src/client/export/manifest.cpp`) omits `addresses`, which
 `src/client/export/store.cpp` reads to compare the previous export's encoding with the requested one.
 
-**Test.** `test_export_keeps_nothing_after_an_edit_of_the_address_encoding` in `tests/test_open_core_finds.py`.
+**Fix.** The checksum covers `addresses`.
 
-**Status.** Open.
+**Test.** `tests/test_incremental_sort_gaps.py`.

@@ -11,6 +11,6 @@ since it sends a `request_id`.
 text, although that text resolves to another time by then. Only `compact`, `replace` and `delete` discard a result after
 later ingests.
 
-**Test.** `test_equal_relative_expiry_after_an_uncollected_one_removes_records` in `tests/test_open_core_finds.py`.
+**Fix.** The uncollected result of a request with a relative time is kept as briefly as a deletion's, and not past a later ingest.
 
-**Status.** Open.
+**Test.** `tests/test_repeated_expiry.py`.

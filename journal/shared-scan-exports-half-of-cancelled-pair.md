@@ -11,6 +11,6 @@ With the default `on_unmatched`, A fails on a retraction that has its record.
 group's extent. `KeptRows` must reject the old rows instead, but its `days` lists only the days that have files. A day
 that netted to nothing has none, so `remove_kept_rows` passes the rows of it that B needs.
 
-**Test.** `test_net_sort_with_a_missing_part_omits_a_day_that_cancels` in `tests/test_open_core_finds.py`.
+**Fix.** A job with gaps still keeps its days without files out of its group's scan. Jobs whose previous exports have different snapshots then scan apart.
 
-**Status.** Open.
+**Test.** `tests/test_incremental_sort_gaps.py`.

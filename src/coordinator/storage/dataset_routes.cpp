@@ -167,9 +167,9 @@ Json poll_request(CatalogService& catalog, OperationRunner& runner, const std::s
     }
     return action({operation_lock, stop_token, name, request_hash, now_unix_ms}, body);
   };
-  ResultDependencies dependencies{
-      .has_dataset_instance = !request_hash && !created_sequence,
-      .has_ingests = !request_hash && (verb == "compact" || verb == "replace" || verb == "delete")};
+  ResultDependencies dependencies{.has_dataset_instance = !request_hash && !created_sequence,
+                                  .has_ingests = !request_hash && (verb == "compact" || verb == "replace" ||
+                                                                   verb == "delete" || may_have_relative_time(body))};
   // Only its uncollected result shows that a repeated removal may be meant for a dropped dataset.
   if (dependencies.has_dataset_instance && !dependencies.has_ingests) dependencies.lifetime = 24h;
   const std::optional<Json> result = runner.poll_operation(lock, name, key, run_once, dependencies);

@@ -89,7 +89,7 @@ UnmatchedAction get_unmatched_action(UnmatchedPolicy policy) {
 
 // The records that a job selects by their time, divided in two.
 struct RecordDivision {
-  RecordExtent kept;  // What its scans must not read. Empty if it has KeptRows, which exclude those records.
+  RecordExtent kept;  // What its scans must not read. It omits the records that its KeptRows exclude.
   RecordExtent scanned;
 };
 
@@ -160,7 +160,10 @@ class ReusePlanner {
       reuse.reason = "no day of the previous export has both its input and its files unchanged";
     if (origin && !reuse.rules.gap_bounds.empty()) {
       reuse.kept_rows = {origin->sequence, reuse.rules.kept_days, position_words_, reuse.rules.gap_bounds};
-      division.kept.clear();
+      std::vector<RecordCell> exported_days;
+      for (const DayIndex day : reuse.rules.kept_days) exported_days.push_back({.days = {day, day}});
+      // KeptRows lists no day without a file, although such a day can have records that cancel.
+      division.kept = subtract_extent(division.kept, extend_to_periods(std::move(exported_days)));
     }
     return division;
   }
