@@ -83,6 +83,26 @@ struct TableLayout {
   uint32_t header_row_number = 0;
 };
 
+// Throws if a line of `preamble`, the text above the header, is a row with an integer key.
+void check_preamble(std::string_view preamble, const TableLayout& layout) {
+  std::vector<std::string> fields;
+  const auto has_integer = [&](size_t index) {
+    const std::string key = index < fields.size() ? boost::trim_copy(fields[index]) : "";
+    return try_parse_number<uint64_t>(key) || try_parse_number<int64_t>(key);
+  };
+  for (uint32_t row_number = 1; !preamble.empty(); ++row_number, read_line(preamble)) {
+    try {
+      std::string_view row = preamble;
+      read_csv_row(row, layout.separator, layout.is_padded, fields);
+    } catch (const Error&) {
+      boost::split(fields, get_first_line(preamble), [&](char character) { return character == layout.separator; });
+    }
+    check_input(fields.size() == 1 || std::ranges::none_of(layout.key_indexes, has_integer),
+                "row {} has a key, but precedes the header in row {}; move the header above it", row_number,
+                layout.header_row_number);
+  }
+}
+
 // Consumes the header from `text`, with any title and blank rows above it.
 TableLayout read_header(std::string_view& text, bool allows_keys) {
   const std::vector<std::vector<std::string>> key_names = {{"prefix"}, {"key"}, {"key1", "key2"}};
@@ -110,13 +130,15 @@ TableLayout read_header(std::string_view& text, bool allows_keys) {
       if (keys == key_names.end() || !has_name("label")) continue;
       check_input(std::ranges::count_if(key_names, has_keys) == 1,
                   "the header has more than one of prefix, key and key1,key2; rename the unused fields");
-      return {.separator = separator,
-              .field_count = names.size(),
-              .key_indexes = {std::from_range, std::views::transform(*keys, find_name)},
-              .label_index = find_name("label"),
-              .has_prefixes = keys == key_names.begin(),
-              .is_padded = line.contains(std::string{separator, ' '}),
-              .header_row_number = row_number};
+      TableLayout layout{.separator = separator,
+                         .field_count = names.size(),
+                         .key_indexes = {std::from_range, std::views::transform(*keys, find_name)},
+                         .label_index = find_name("label"),
+                         .has_prefixes = keys == key_names.begin(),
+                         .is_padded = line.contains(std::string{separator, ' '}),
+                         .header_row_number = row_number};
+      if (!layout.has_prefixes) check_preamble(content.substr(0, line.data() - content.data()), layout);
+      return layout;
     }
   }
   throw_error(ErrorCode::kInvalidInput, "no header has the fields prefix and label{}; the first row is {:.80?}{}",

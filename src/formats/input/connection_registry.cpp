@@ -40,8 +40,14 @@ void ConnectionRegistry::check_partition(Partition& partition) const {
   const auto has_same_key = [&](const Row& left, const Row& right) { return get_key(left) == get_key(right); };
   for (const auto connection : rows | std::views::chunk_by(has_same_key)) {
     const auto has_first_duration = [&](const Row& row) { return row.duration_bits == connection[0].duration_bits; };
-    check_input(std::ranges::all_of(connection, has_first_duration) ||
-                    std::ranges::all_of(connection, [](const Row& row) { return row.has_log_name != 0; }),
+    if (std::ranges::all_of(connection, has_first_duration)) continue;
+    check_input(
+        !connection[0].is_reporter_row,
+        "the Google Cloud log has a connection that two ends report, so its traffic would be stored twice; pass "
+        "--skip-type DEST to omit every entry with that reporter, also of inbound traffic that no source "
+        "reports, or --store-type DEST to store both, or --keep jsonPayload.reporter to filter in jobs; name "
+        "SRC_GATEWAY and DEST_GATEWAY too if the log has them");
+    check_input(std::ranges::all_of(connection, [](const Row& row) { return row.has_log_name != 0; }),
                 "Zeek rows without _path repeat a connection with another duration, as the running counters of "
                 "conn_long and open_conn do; pass --skip-type conn_long and put that name in _path or in the file name "
                 "of those rows, or pass --store-type conn to store every row");

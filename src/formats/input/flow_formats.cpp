@@ -132,6 +132,7 @@ constexpr auto kFlowFormats = std::to_array<FlowFormat>({
      .interim_row_types = "conn_long|open_conn",
      .repeated_rows = "Zeek's conn log",
      .connection_id = "uid",
+     .connection_state = "conn_state",
      .required_keys = "id.orig_p|id.resp_p",
      .optional_keys = "service|duration|orig_bytes|resp_bytes|conn_state|local_orig|local_resp|missed_bytes|history|"
                       "orig_pkts|orig_ip_bytes|resp_pkts|resp_ip_bytes|tunnel_parents|vlan|inner_vlan|orig_l2_addr|"
@@ -170,6 +171,8 @@ constexpr auto kFlowFormats = std::to_array<FlowFormat>({
      .bytes = "jsonPayload.bytes_sent|bytes_sent",
      .src_as = "jsonPayload.src_location.asn|src_location.asn",
      .dst_as = "jsonPayload.dest_location.asn|dest_location.asn",
+     .row_type = "jsonPayload.reporter|reporter",
+     .has_reporter_types = true,
      .note = "Google Cloud counts payload bytes only, and both ends of a flow may report it; --keep "
              "jsonPayload.reporter tells them apart"},
     {.name = "Azure flow logs",  // The names are those of headerless_layouts.cpp.

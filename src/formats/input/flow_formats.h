@@ -52,12 +52,13 @@ struct FlowFormat {
   std::string_view fallback_event_type;  // A file whose only flows are events of this type is an error.
   std::string_view status;               // A row without bytes is skipped if this is one of empty_statuses.
   std::string_view empty_statuses;
-  std::string_view row_type;             // The exact name of the field with a row's type. See row_types.h.
+  std::string_view row_type;             // The exact names of the field with a row's type. See row_types.h.
   std::string_view flow_row_type;        // If it is set, every type but this and interim_row_types is undecided.
   std::string_view interim_row_types;    // They have running counters, and are skipped.
   std::string_view undecided_row_types;  // They need --store-type or --skip-type, if they have bytes.
   std::string_view repeated_rows;        // Describes the rows that an undecided type can repeat.
   std::string_view connection_id;        // See connection_registry.h.
+  std::string_view connection_state;     // Zeek's conn_state.
   std::string_view required_keys;        // In JSON, a file has each in all records or in none.
   std::string_view optional_keys;        // In JSON, they are omitted if unset, so a whole file can lack them.
   std::string_view protocol_aliases;     // "name=number|...", which take precedence over find_protocol_number.
@@ -70,6 +71,7 @@ struct FlowFormat {
   FlagNotation flag_notation = FlagNotation::kDecimalOrLetters;
   uint64_t default_packet_count = 0;
   bool has_paired_byte_counts = false;  // A file has the second field of bytes in all records or in none.
+  bool has_reporter_types = false;      // A row's type is the end of the connection that reported it.
   bool has_local_times = false;
   bool has_utc_times = false;         // Although they are written without an offset.
   bool has_dotted_icmp_port = false;  // dst_port is written as TYPE.CODE.

@@ -47,6 +47,7 @@ struct RowStatistics {
   bool has_fallback_event = false;
   bool has_reverse_bytes = false;    // In some record.
   bool lacks_reverse_bytes = false;  // In some record.
+  size_t open_connection_count = 0;  // The records that can be from Zeek's conn_long.
 
   void merge_statistics(const RowStatistics& other) {
     totals += other.totals;
@@ -56,6 +57,7 @@ struct RowStatistics {
     has_fallback_event |= other.has_fallback_event;
     has_reverse_bytes |= other.has_reverse_bytes;
     lacks_reverse_bytes |= other.lacks_reverse_bytes;
+    open_connection_count += other.open_connection_count;
   }
 };
 
@@ -74,6 +76,7 @@ class FlowMapper final : public RecordMapper {
     description = binding_.description;
     note_unstored_fields(table, description);
     select_connection_field(table);
+    if (compares_reporters_) compared_keys_.push_back(table.field_names[*row_types_.field_index]);
     field_names_ = table.field_names;
     is_field_selected_ = table.is_field_selected;
     value_options = resolve_value_options(options, format.has_utc_times);
@@ -105,6 +108,8 @@ class FlowMapper final : public RecordMapper {
           absent_keys_.check_row(reader);
           append_record(reader, record, context.parser, block);
           if (connection_field_) append_connection(reader, record, connections);
+          if (compares_reporters_) append_reporter(reader, record, connections);
+          if (state_field_ && is_open_connection(reader, record)) ++statistics.open_connection_count;
         }
       }
     } catch (const Error& error) {
@@ -112,7 +117,7 @@ class FlowMapper final : public RecordMapper {
                    error.what());
     }
     if (!connections.empty()) context.connections.add_rows(connections);
-    if (is_connection_key_unstored_) context.chunk.unstored_keys.emplace(field_names_[*connection_field_]);
+    context.chunk.unstored_keys.insert_range(compared_keys_);
     if (!format_.flow_event_type.empty() && binding_.selects_flows && statistics.totals.record_count > 0 &&
         !row_types_.find_requested_action(format_.flow_event_type)) {
       context.event_types.add_type(format_.flow_event_type);
@@ -136,6 +141,10 @@ class FlowMapper final : public RecordMapper {
                 "the log has no {0} event, and its {1} events start too late to be recognized; select them with: "
                 "grep '\"{1}\"' FILE | tercet ingest DATASET -",
                 format_.flow_event_type, format_.fallback_event_type);
+    check_input(totals.record_count == 0 || statistics_.open_connection_count < totals.record_count,
+                "every row of this Zeek log is a connection that was open after 10 minutes, as in conn_long, whose "
+                "running counters the conn log repeats; pass --store-type conn if it is the conn log, or else put "
+                "conn_long in the file's name and pass --skip-type conn_long");
     auto& notes = description.notes;
     absent_keys_.finish_file(notes);
     binding_.sampling.finish_file(description);
@@ -174,10 +183,51 @@ class FlowMapper final : public RecordMapper {
 
   void select_connection_field(Table& table) {
     if (format_.connection_id.empty() || row_types_.find_requested_action(format_.flow_row_type)) return;
-    connection_field_ = table.find_field(format_.connection_id);
-    if (!connection_field_) return;
-    is_connection_key_unstored_ = table.has_optional_fields && !table.is_field_selected[*connection_field_];
-    table.is_field_selected[*connection_field_] = true;
+    connection_field_ = select_compared_field(table, format_.connection_id);
+    if (!table.file_name.starts_with(format_text("{}.", format_.flow_row_type)))
+      state_field_ = select_compared_field(table, format_.connection_state);
+  }
+
+  std::optional<size_t> select_compared_field(Table& table, std::string_view name) {
+    const std::optional<size_t> index = table.find_field(name);
+    if (!index) return std::nullopt;
+    if (table.has_optional_fields && !table.is_field_selected[*index])
+      compared_keys_.push_back(table.field_names[*index]);
+    table.is_field_selected[*index] = true;
+    return index;
+  }
+
+  // A dataset with the reporter as a column tells the two entries of a flow apart.
+  bool must_compare_reporters() const {
+    return format_.has_reporter_types && row_types_.field_index &&
+           std::ranges::none_of(binding_.extra_columns, [&](const ExtraColumn& column) {
+             return std::ranges::contains(column.fields | std::views::join, *row_types_.field_index);
+           });
+  }
+
+  static uint64_t hash_endpoints(uint64_t hash, const FlowRecord& record) {
+    for (size_t word = kSrcAddr; word <= kProtocol; ++word) hash = mix_bits(hash ^ record[word]);
+    return hash;
+  }
+
+  // The two ends have their own intervals and samples, so only the addresses, ports and protocol are compared.
+  void append_reporter(FlowRowReader& reader, const FlowRecord& record,
+                       std::vector<ConnectionRegistry::Row>& rows) const {
+    const std::string_view reporter = read_row_type(reader);
+    if (reporter.empty() || row_types_.find_requested_action(reporter)) return;
+    rows.push_back(
+        {.connection_hash = hash_endpoints(1, record),
+         .duration_bits = static_cast<uint32_t>(hash_bytes(view_bytes(reporter))) & ConnectionRegistry::kDurationMask,
+         .is_reporter_row = true});
+  }
+
+  // Returns true if the row has no log name, and conn_long can have it. By default, that log starts at 10 minutes.
+  bool is_open_connection(FlowRowReader& reader, const FlowRecord& record) const {
+    constexpr Word kMinDurationMs = 600'000;
+    constexpr Word kTcpProtocol = 6;
+    return record[kDuration] >= kMinDurationMs && row_types_.resolve_type(read_row_type(reader)).empty() &&
+           (record[kProtocol] != kTcpProtocol ||
+            contains_word({"S0", "S1", "S2", "S3", "OTH"}, reader.read_field(*state_field_)));
   }
 
   void append_connection(FlowRowReader& reader, const FlowRecord& record,
@@ -187,13 +237,11 @@ class FlowMapper final : public RecordMapper {
     // Rows with a sign can retract a connection and correct its duration.
     const bool has_sign = binding_.sign_field && !reader.read_field(*binding_.sign_field).empty();
     if (has_sign || FlowRowReader::is_unset(id) || (!type.empty() && type != format_.flow_row_type)) return;
-    uint64_t hash = hash_bytes(view_bytes(id));
-    for (size_t word = kSrcAddr; word <= kProtocol; ++word) hash = mix_bits(hash ^ record[word]);
     // The counters differ too, if the schema has no duration.
     const Word duration = fields_.duration.empty() ? record[kByteCount] + record[kPacketCount] : record[kDuration];
-    rows.push_back({.connection_hash = hash,
+    rows.push_back({.connection_hash = hash_endpoints(hash_bytes(view_bytes(id)), record),
                     .start_time_bits = static_cast<uint32_t>(record[kStartTime]),
-                    .duration_bits = static_cast<uint32_t>(duration) & INT32_MAX,
+                    .duration_bits = static_cast<uint32_t>(duration) & ConnectionRegistry::kDurationMask,
                     .has_log_name = !type.empty()});
   }
 
@@ -383,7 +431,9 @@ class FlowMapper final : public RecordMapper {
   std::vector<std::string> field_names_;
   std::vector<bool> is_field_selected_;
   std::optional<size_t> connection_field_;
-  bool is_connection_key_unstored_ = false;  // The JSON decoder reports only the keys that are not selected.
+  std::optional<size_t> state_field_;
+  std::vector<std::string> compared_keys_;  // Not stored. The JSON decoder reports only the keys that are not selected.
+  const bool compares_reporters_ = must_compare_reporters();
   const size_t sign_word_;
   const Word default_sign_;
   const bool has_header_line_;

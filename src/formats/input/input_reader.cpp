@@ -152,10 +152,15 @@ struct InputReader::State {
   }
 
   std::shared_ptr<OpenFile> open_file(size_t index) {
-    return std::make_shared<OpenFile>(
-        index, open_table(
-                   input.files[index], options, [this](auto names) { return is_known_header(names); }, progress_bytes,
-                   device_names));
+    std::unique_ptr<Table> table = open_table(
+        input.files[index], options, [this](auto names) { return is_known_header(names); }, progress_bytes,
+        device_names);
+    // The log of a Delta Lake table that was converted from Iceberg lists its current files.
+    check_input(
+        !table->is_iceberg_file || !input.files[index].table_directory.empty(),
+        "this is a data file of an Iceberg table, so it can have deleted, replaced or uncommitted rows; export "
+        "the table as Parquet files to another directory, with an Iceberg reader such as Spark, and ingest those");
+    return std::make_shared<OpenFile>(index, std::move(table));
   }
 
   void attach_mapper(OpenFile& file) const {

@@ -1,6 +1,7 @@
 #include "formats/input/lldp_table.h"
 
 #include <ranges>
+#include <regex>
 
 #include "base/error.h"
 #include "base/text_encoding.h"
@@ -18,7 +19,19 @@ constexpr std::string_view kTotalPrefix = "Total entries displayed:";
 struct Prompt {
   std::string_view device;
   bool lists_neighbors = false;
+  bool is_local = false;  // `device` is a switch, and ran the command itself.
 };
+
+// Returns false for the prompt of a shell or one with a timestamp, and for a command that another device runs, as with
+// ssh.
+bool is_local_command(std::string_view line) {
+  constexpr size_t kMaxMatchSize = 512;
+  static const std::regex kPattern(
+      R"(\s*(\w+(/\w+)+:)?[^@~:\\\[\]#>(]+(\([^#>]*)?[#>]\s*(ter[^;]*;\s*)*(do\s+)?sh(ow?)?\s+lldp\s)",
+      std::regex::icase);
+  line = line.substr(0, kMaxMatchSize);
+  return std::regex_search(line.begin(), line.end(), kPattern, std::regex_constants::match_continuous);
+}
 
 // Parses "sw1# sh lldp nei", "sw1(config)#", "sw1>" or "RP/0/RP0/CPU0:sw1#".
 std::optional<Prompt> parse_prompt(std::string_view line) {
@@ -27,7 +40,8 @@ std::optional<Prompt> parse_prompt(std::string_view line) {
   if (end == kNotFound || device.empty() || device.find_first_of(" \t,;|\"") != kNotFound) return std::nullopt;
   device.remove_prefix(device.rfind(':') + 1);
   const std::string command = normalize_name(line.substr(end));
-  return Prompt{device, command.contains("lldpn") || command.ends_with("lldptable")};
+  const bool lists_neighbors = command.contains("lldpn") || command.ends_with("lldptable");
+  return Prompt{device, lists_neighbors, lists_neighbors && is_local_command(line)};
 }
 
 bool is_column_header(std::string_view line) {
@@ -59,11 +73,16 @@ class LldpParser {
       prompt_ = *prompt;
     } else if (is_column_header(line)) {
       check_input(header_.empty(), "the previous LLDP table has no total; it is truncated");
-      check_input(prompt_.lists_neighbors, "the LLDP table has no prompt that names its device");
+      if (prompt_.lists_neighbors) check_terminal_output(prompt_.device);
+      check_input(prompt_.is_local,
+                  "the LLDP table has no prompt that names its device; put a line such as \"sw1# show lldp neighbors\" "
+                  "above it, in place of any shell's prompt");
       header_ = line;
       first_link_index_ = links.size();
       has_unread_output_ = false;
     } else if (header_.empty()) {
+      // The command after an unrecognized prompt, such as "$ ssh sw2", is not that of the previous prompt's device.
+      if (normalize_name(content).contains("lldpn")) prompt_.is_local = false;
       // The other lines are a device's error message, as when it has no neighbors.
       has_unread_output_ |=
           prompt_.lists_neighbors && content != "^" && !content.starts_with('%') && !content.starts_with("ERROR");
@@ -122,7 +141,6 @@ class LldpParser {
   }
 
   void add_link(std::string_view neighbor, bool fills_column) {
-    check_terminal_output(prompt_.device);
     links.push_back({device_names_.resolve_name(prompt_.device, /*may_be_truncated=*/false, options_),
                      device_names_.resolve_name(neighbor, fills_column, options_)});
   }

@@ -1,5 +1,6 @@
 // Parquet files, with one stream per row group.
 #include <arrow/api.h>
+#include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/reader.h>
 #include <parquet/arrow/schema.h>
 #include <parquet/file_reader.h>
@@ -44,6 +45,7 @@ class ParquetTable final : public Table {
     format_name = "Parquet";
     set_field_names(schema_->field_names());
     is_job_output = has_job_output_metadata(*schema_);
+    is_iceberg_file = metadata_->key_value_metadata() && metadata_->key_value_metadata()->Contains("iceberg.schema");
     is_empty = metadata_->num_rows() == 0;
     // Spark and Hive write instants as INT96.
     for (int leaf = 0; leaf < metadata_->num_columns(); ++leaf) {

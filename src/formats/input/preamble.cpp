@@ -120,9 +120,14 @@ size_t find_first_row(std::span<const SampleRow> rows, size_t field_count, char 
   const bool has_names = starts_with_names(list_row_fields(table));
   for (const SampleRow& row : std::ranges::subrange(first_row, table.begin())) {
     if (row.count_values() == 1 && table[0].count_values() > 1) continue;
-    const bool can_name_fields = row.count_values() == table[0].count_values() &&
-                                 (!has_names || (is_name_list(row) && std::ranges::all_of(row.fields, is_single_word)));
-    if (is_prose(row, table, separator) && !can_name_fields) continue;
+    const bool has_value_count = row.count_values() == table[0].count_values();
+    const bool can_name_fields =
+        has_value_count && (!has_names || (is_name_list(row) && std::ranges::all_of(row.fields, is_single_word)));
+    // With --header, no row that reaches the last field is skipped for its form.
+    const bool is_requested_header =
+        options.has_header == true &&
+        (has_value_count || (row.fields.size() >= table[0].count_values() && !row.fields.back().empty()));
+    if (is_prose(row, table, separator) && !can_name_fields && !is_requested_header) continue;
     if (row.fields.size() > table[0].fields.size()) return first_row_index;  // The caller reports the field counts.
     check_name_count(row, table[0]);
     reject_title(row, table[0]);

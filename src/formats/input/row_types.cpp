@@ -11,6 +11,13 @@ bool contains_type(std::span<const std::string> types, std::string_view type) {
   return std::ranges::any_of(types, [&](const std::string& other) { return equals_ignoring_case(other, type); });
 }
 
+std::optional<size_t> select_type_field(Table& table, const FlowFormat& format) {
+  if (format.row_type.empty()) return std::nullopt;
+  const std::vector<std::string> names = split_names(format.row_type, '|');
+  const auto name = std::ranges::find_first_of(names, table.list_known_names());
+  return table.select_exact_field(name == names.end() ? names[0] : *name);
+}
+
 class SkippingMapper final : public RecordMapper {
  public:
   explicit SkippingMapper(Table& table) : reason_(describe_skipped_type(table.zeek_log_name)) {
@@ -29,7 +36,7 @@ class SkippingMapper final : public RecordMapper {
 }  // namespace
 
 RowTypeRule::RowTypeRule(Table& table, const FlowFormat& format, const InputOptions& options)
-    : field_index(format.row_type.empty() ? std::nullopt : table.select_exact_field(format.row_type)),
+    : field_index(select_type_field(table, format)),
       format_(format),
       options_(options),
       interim_types_(split_names(format.interim_row_types, '|')),

@@ -107,8 +107,13 @@ bool Table::has_field(std::string_view name) const {
 }
 
 void Table::add_constant_field(const PartitionField& field) {
-  if (!field.is_logged && has_field(field.name)) return;
-  const size_t index = std::ranges::find(field_names, field.name) - field_names.begin();
+  size_t index = std::ranges::find(field_names, field.name) - field_names.begin();
+  if (!field.is_logged && has_field(field.name)) {
+    const std::vector<size_t> indexes = match_field_name(field_names, field.name);
+    if (!has_optional_fields || indexes.size() != 1) return;
+    index = indexes[0];
+  }
+  if (!field.is_logged && has_optional_fields) fallback_field_indexes_.insert(index);
   constant_fields_.emplace(index, field.value);
   if (field.is_string) string_field_indexes.insert(index);
   if (index < field_names.size()) return;
@@ -121,8 +126,14 @@ void Table::fill_constant_fields(FieldBatch& batch) const {
   if (!batch.arrays.empty()) batch.arrays.resize(field_names.size());
   for (const auto& [index, value] : constant_fields_) {
     if (!batch.arrays.empty()) batch.arrays[index] = nullptr;
-    if (is_field_selected[index])
-      batch.texts[index].assign(batch.row_count, value ? std::string_view(*value) : kNullText);
+    if (!is_field_selected[index]) continue;
+    const std::string_view text = value ? std::string_view(*value) : kNullText;
+    if (fallback_field_indexes_.contains(index)) {
+      const auto is_absent = [](std::string_view own_text) { return own_text.data() == nullptr; };
+      std::ranges::replace_if(batch.get_texts(index), is_absent, text);
+    } else {
+      batch.texts[index].assign(batch.row_count, text);
+    }
   }
 }
 

@@ -102,7 +102,7 @@ class Table {
   std::vector<std::string> list_known_names() const;
   bool has_field(std::string_view name) const;
   // Adds a field with one value, or a null, in every row, unless the file has a field of that name that it does not
-  // replace.
+  // replace. In JSON, where any record can introduce a key, it is the value of the records without that key.
   void add_constant_field(const PartitionField& field);
   // Completes a batch that a chunk has decoded.
   void fill_constant_fields(FieldBatch& batch) const;
@@ -123,6 +123,7 @@ class Table {
   bool is_empty_interval = false;               // It has no fields either, but a flow collector wrote it.
   bool is_export_part = false;                  // Tercet wrote it.
   bool is_job_output = false;                   // Its rows come from the Python client's read_output.
+  bool is_iceberg_file = false;                 // An Iceberg writer wrote it, as a data file of a table.
   bool has_header_line = false;                 // Delimited text only.
   bool requires_line_end = false;               // Text only. A last row without one is truncated.
   bool has_header = true;                       // Otherwise the fields are named column1, column2...
@@ -155,6 +156,7 @@ class Table {
 
  private:
   std::map<size_t, std::optional<std::string>> constant_fields_;  // By field index.
+  std::set<size_t> fallback_field_indexes_;  // The constant fields that a record's own key overrides.
 };
 
 // Returns the indexes of the `field_names` that equal `name` after normalize_name.

@@ -9,6 +9,7 @@
 #include "formats/input/header_inference.h"
 #include "formats/input/headerless_layouts.h"
 #include "formats/input/preamble.h"
+#include "formats/input/separator_choice.h"
 
 namespace tercet {
 namespace {
@@ -18,12 +19,6 @@ constexpr size_t kSampleRowCount = 100;
 constexpr std::string_view kSeparators = ",\t;| ";
 constexpr std::string_view kPositionPrefix = "column";
 constexpr std::string_view kZeekHeaderPrefix = "#fields\t";
-
-// A file's first rows under one separator, without blank ones.
-struct Candidate {
-  Dialect dialect;
-  std::vector<SampleRow> rows;
-};
 
 // KONECT and Matrix Market files start with a '%' comment. A header may start with a name such as %cpu.
 char detect_comment_prefix(std::string_view head) {
@@ -158,18 +153,6 @@ TextLayout build_headerless_layout(const Candidate& candidate, const SampleRow& 
   return layout;
 }
 
-// Returns the commonest field count of `rows`, and a score for the separator: the number of rows with that count, then
-// the number of values that are not plain text.
-std::pair<size_t, std::pair<size_t, size_t>> score_rows(std::span<const SampleRow> rows) {
-  std::map<size_t, std::pair<size_t, size_t>, std::greater<>> scores;
-  for (const SampleRow& row : rows) {
-    auto& [row_count, typed_value_count] = scores[row.fields.size()];
-    ++row_count;
-    typed_value_count += std::ranges::count_if(row.fields, is_typed_value);
-  }
-  return *std::ranges::max_element(scores, {}, [](const auto& entry) { return entry.second.first; });
-}
-
 // Returns true for the name of a field in a file without a header.
 bool is_position_name(std::string_view name) {
   return name.starts_with(kPositionPrefix) && try_parse_number<uint16_t>(name.substr(kPositionPrefix.size()));
@@ -186,28 +169,17 @@ std::optional<bool> resolve_has_header(std::span<const SampleRow> rows, char sep
 }
 
 TextLayout infer_layout(std::string_view head, std::string_view separators, const InputOptions& options) {
-  Candidate best;
-  size_t field_count = 0;
-  std::pair<size_t, size_t> best_score;
+  std::vector<Candidate> candidates;
   for (const char separator : separators) {
-    Candidate candidate = split_head(head, separator, kSampleRowCount, options);
+    Candidate& candidate = candidates.emplace_back(split_head(head, separator, kSampleRowCount, options));
     std::erase_if(candidate.rows, [](const SampleRow& row) { return row.is_comment; });
     check_input(!candidate.rows.empty(), "the file has no header and no rows");
     if (options.has_header != true && !find_default_field_names(candidate.rows[0].fields).empty()) {
       return build_headerless_layout(candidate, candidate.rows[0], options);
     }
-    // The space in a date and time separates no fields.
-    const auto is_one_value = [](const SampleRow& row) { return is_typed_value(row.line); };
-    if (separator == ' ' && field_count > 0 &&
-        2 * std::ranges::count_if(candidate.rows, is_one_value) >= std::ssize(candidate.rows))
-      continue;
-    auto [count, score] = score_rows(candidate.rows);
-    // Nor does a space in the texts below a header of one word.
-    if (separator == ' ' && field_count > 0 && candidate.rows[0].fields.size() == 1 && options.has_header == true)
-      continue;
-    if (count == 1 || (separator == ' ' && 2 * score.first <= candidate.rows.size())) score = {};
-    if (field_count == 0 || score > best_score) best = std::move(candidate), field_count = count, best_score = score;
   }
+  const Candidate& best = choose_separator(candidates, options);
+  const size_t field_count = find_common_field_count(best.rows);
   const auto first_row = best.rows.begin() + find_first_row(best.rows, field_count, best.dialect.separator, options);
   const Candidate with_comments = split_head(head, best.dialect.separator, kSampleRowCount, options);
   if (const auto index = options.has_header == false ? std::nullopt : find_row_number_header(with_comments.rows)) {
@@ -268,8 +240,9 @@ TextLayout detect_text_layout(std::string_view head, const InputOptions& options
     return layout;
   }
   if (options.has_header == false) return infer_layout(head, separators, options);
+  const size_t row_count = options.skipped_line_count ? 1 : kMaxHeaderRowIndex;
   for (const char separator : separators) {
-    const Candidate candidate = split_head(head, separator, kMaxHeaderRowIndex, options);
+    const Candidate candidate = split_head(head, separator, row_count, options);
     for (const auto& [index, row] : std::views::enumerate(candidate.rows)) {
       const bool is_zeek_header = row.line.starts_with(kZeekHeaderPrefix);
       // A comment is a header only if the next row has as many fields.

@@ -1,0 +1,201 @@
+"""Input has one reading, or is refused with an option for each. No guess overrides an option or a later row."""
+
+import csv
+import io
+import random
+import re
+import shlex
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from support.dry_run import preview_input, read_error, read_rows
+from test_ingest_collectors import make_connection
+from test_ingest_lldp import format_table
+from test_ingest_misreads import format_lines
+from test_stored_tables import put_table
+
+SEPARATOR_NAMES = {",": ",", ";": ";", "|": "|", "\t": "tab", " ": "space"}
+PREAMBLES = ["", "\n", "# nightly export\n", "Device inventory\n", "Weekly link report\n\n", "Racks in March 2026\n"]
+
+
+def list_options(message):
+    return [
+        shlex.split(option) for option in re.findall(r"--(?:separator \S+|skip-lines \d+|no-header|header)", message)
+    ]
+
+
+def can_read_rows(text, expected_rows, options, true_options):
+    """Follow only the refusals' options that describe `text`. Assert that no accepted reading differs."""
+    document = preview_input(text, *(word for option in options for word in option))
+    if "error" not in document:
+        rows = [[str(value) for name, value in record.items() if name != "sign"] for record in document["records"]]
+        assert rows == expected_rows, (text, options)
+        return True
+    named_options = list_options(document["error"]["message"])
+    new_options = [option for option in true_options if option in named_options and option not in options]
+    return bool(new_options) and can_read_rows(text, expected_rows, options + new_options, true_options)
+
+
+@pytest.mark.parametrize("has_header", [True, False])
+@pytest.mark.parametrize("seed", range(4))
+def test_every_dialect_of_a_table_gives_its_records_or_a_working_option(seed, has_header):
+    generator = random.Random(seed)
+    patterns = [["Switch {}", "Switch {}"], ["web{}", "Rack {}"], ["Core Switch {}", "{} West", "{}"]]
+    patterns = patterns[seed] if seed < len(patterns) else generator.sample(sum(patterns, []), 3)
+    rows = [[pattern.format(generator.randint(1, 99)) for pattern in patterns] for _ in range(6)]
+    names = [f"{name} Name" if " " in pattern else name for name, pattern in zip(["Host", "Site", "Port"], patterns)]
+    for separator, separator_name in SEPARATOR_NAMES.items():
+        for quoting in (csv.QUOTE_MINIMAL, csv.QUOTE_ALL):
+            stream = io.StringIO()
+            csv.writer(stream, delimiter=separator, quoting=quoting).writerows([names] * has_header + rows)
+            for preamble in PREAMBLES:
+                text = preamble + stream.getvalue()
+                header_option = ["--header" if has_header else "--no-header"]
+                skip_options = [["--skip-lines", str(preamble.count("\n"))]]
+                if preamble.endswith("\n\n"):
+                    skip_options.append(["--skip-lines", "1"])
+                true_options = [["--separator", separator_name], header_option, *skip_options]
+                # A title with a record's field count is a record or a header, which only --skip-lines can refute.
+                is_title_a_row = separator == " " and len(preamble.split()) == len(patterns) and preamble[0] != "#"
+                options = ([] if has_header else [header_option]) + (skip_options[:1] if is_title_a_row else [])
+                assert can_read_rows(text, rows, options, true_options), text
+
+
+@pytest.mark.parametrize("separator", ",;|\t")
+@pytest.mark.parametrize("rows", [["web1,Rack 12", "web2,Rack 14"], ["Ann Lee,30", "Bo Park,41"]])
+def test_a_header_with_spaces_needs_no_option(separator, rows):
+    header = "Host,Rack Name" if rows[0].startswith("web") else "Full Name,Age"
+    assert read_rows("\n".join([header, *rows, ""]).replace(",", separator)) == rows
+
+
+@pytest.mark.parametrize(
+    ("text", "readings"),
+    [
+        ("Switch 1,Switch 2\n", {",": ["Switch 1", "Switch 2"], "space": ["Switch", "1,Switch", 2]}),
+        ("r1;r2;v1,5\n", {",": ["r1;r2;v1", 5], ";": ["r1", "r2", "v1,5"]}),
+        ("Lee,A\tPark\n", {",": ["Lee", "A\tPark"], "tab": ["Lee,A", "Park"]}),
+    ],
+)
+def test_two_separators_that_fit_are_both_named(text, readings):
+    assert list_options(read_error(text * 3, "--no-header")) == [["--separator", name] for name in readings]
+    for name, values in readings.items():
+        record = preview_input(text * 3, "--no-header", "--separator", name)["records"][0]
+        assert list(record.values()) == [*values, 1]
+
+
+@pytest.mark.parametrize("separator", [";", "\t", " "])
+def test_the_decimal_comma_option_excludes_the_comma_as_a_separator(separator):
+    text = "r1;r2;1,5\nr2;r3;2,5\n".replace(";", separator)
+    assert read_rows(text, "--no-header", "--decimal-comma") == ["r1,r2,1.5", "r2,r3,2.5"]
+
+
+def test_a_graph_file_can_have_tabs_or_the_names_of_rocketfuel():
+    assert read_rows("Perth,+Australia1 San+Jose,+CA2 7\n" * 2) == ["Perth,+Australia1,San+Jose,+CA2"] * 2
+    assert read_rows("1 2\t1 1000\n2 3\t1 2000\n") == ["1,2", "2,3"]
+
+
+@pytest.mark.parametrize(
+    "header", ["Device name, Site name, Rack number", 'name,site,"bytes, total"', "Role:,site,rack", ", Site, Rack"]
+)
+def test_the_header_option_skips_no_row_that_can_be_the_header(header):
+    text = f"{header}\ngateway,local,default\nmail,lyon,5\nproxy,nice,6\ndns,rome,8\n"
+    message = read_error(text, "--header")
+    assert "--skip-lines 1 for a title, or --skip-lines 0 with --header" in message
+    assert '"default"' in read_error(text, "--header", "--skip-lines=0")
+    assert read_rows(text, "--header", "--skip-lines=1") == ["mail,lyon,5", "proxy,nice,6", "dns,rome,8"]
+
+
+def test_skip_lines_selects_the_header_above_a_row_of_known_names():
+    text = "Old name, New name\nsrc_device,dst_device\nsrc,dst\n"
+    assert read_rows(text, "--header", "--skip-lines=0") == ["src_device,dst_device", "src,dst"]
+
+
+@pytest.mark.parametrize(
+    ("prompt", "command"),
+    [
+        ("root@jump:~# ", 'ssh sw1 "show lldp neighbors"'),
+        ("root@jump:~# ", "show lldp neighbors"),
+        ("jump# ", "ssh sw1 show lldp neighbors"),
+        ("C:\\Users\\ops>", "plink sw1 show lldp neighbors"),
+        ("[08:00:01]sw1#", "show lldp neighbors"),
+        ("sw2#show lldp neighbors\n% LLDP is not enabled\n[ops@jump ~]$ ", "ssh sw1 show lldp neighbors"),
+    ],
+)
+def test_only_a_switch_that_runs_the_command_is_the_local_device(prompt, command):
+    text = format_table(prompt, ["fw1"], command=command)
+    for prefix in ["", format_table("sw3# ", ["fw3"])]:
+        assert "no prompt that names its device" in read_error(prefix + text)
+
+
+def test_a_key_above_the_header_of_a_stored_table_is_refused(start_cluster):
+    cluster = start_cluster()
+    for lines in [
+        ["17,53,dns", "6,22,ssh", "key1,key2,label"],
+        ["Services", '"a, b",-5', "label,key", "c,6"],
+        ['"443";"https"', "key;label", "22;ssh"],
+    ]:
+        assert "precedes the header" in put_table(cluster, "names", lines, expected_status=2)["error"]["message"]
+    for title in ["2026", "Services,2026", '"Top" 10 services,']:
+        put_table(cluster, "names", [title, "key,label", "22,ssh"])
+
+
+@pytest.mark.parametrize("padding_size", [0, 40_000])
+def test_a_json_key_overrides_its_directory_in_any_record(tmp_path, padding_size):
+    path = tmp_path / "sign=-1/site=x/rows.json"
+    path.parent.mkdir(parents=True)
+    # Eight padded records exceed the 256 KiB from which the keys are listed.
+    row = '{"number": 1' + " " * padding_size + "}\n"
+    path.write_text(row * 8 + '{"number": 2, "sign": 1, "Site": "y"}\n' + row)
+    records = [{name.lower(): value for name, value in record.items()} for record in preview_input(path)["records"]]
+    default_record = {"number": 1, "site": "x", "sign": -1}
+    assert records == [default_record] * 8 + [{"number": 2, "site": "y", "sign": 1}, default_record]
+
+
+def test_a_data_file_of_iceberg_is_refused_without_its_metadata(tmp_path):
+    table = pa.table({"n": [1, 2]})
+    with pq.ParquetWriter(tmp_path / "0.parquet", table.schema, store_schema=False) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({"iceberg.schema": '{"type": "struct", "fields": []}'})
+    assert "0.parquet: this is a data file of an Iceberg table" in read_error(tmp_path)
+
+
+def make_google_entry(reporter, port, byte_count, is_wrapped):
+    connection = {"src_ip": "10.0.0.1", "dest_ip": "10.0.0.2", "src_port": port, "dest_port": 443, "protocol": 6}
+    times = {"start_time": f"2026-01-05T00:00:0{len(reporter)}Z", "end_time": "2026-01-05T00:00:09Z"}
+    payload = {"connection": connection, **times, "bytes_sent": byte_count, "packets_sent": 2, "reporter": reporter}
+    return {"jsonPayload": payload} if is_wrapped else payload
+
+
+def list_byte_counts(content, *options):
+    document = preview_input(content, *options)
+    assert "error" not in document, document
+    return [record["bytes"] for record in document["records"]]
+
+
+@pytest.mark.parametrize("is_wrapped", [True, False])
+def test_a_google_flow_that_both_ends_report_needs_an_option(tmp_path, is_wrapped):
+    entries = [("SRC", 1, 100), ("SRC", 1, 200), ("DEST", 2, 300), ("DEST", 1, 110)]
+    lines = [format_lines(make_google_entry(*entry, is_wrapped)) for entry in entries]
+    assert list_byte_counts("".join(lines[:3])) == [100, 200, 300]
+    for index, line in enumerate(lines):
+        (tmp_path / f"{index}.json").write_text(line)
+    text = "".join(lines)
+    for content in (text, tmp_path):
+        assert "--skip-type DEST" in read_error(content) and "--store-type DEST" in read_error(content)
+    assert list_byte_counts(text, "--skip-type=DEST") == [100, 200]
+    assert list_byte_counts(text, "--store-type=DEST") == [100, 200, 300, 110]
+    assert list_byte_counts(text, "--keep", "jsonPayload." * is_wrapped + "reporter") == [100, 200, 300, 110]
+
+
+def test_an_unnamed_zeek_log_of_only_long_open_connections_needs_an_option(tmp_path):
+    rows = [make_connection(3, duration=600, conn_state="S1"), make_connection(5, duration=1800, proto="udp")]
+    text = format_lines(*rows)
+    assert "--store-type conn " in read_error(text) and "--skip-type conn_long" in read_error(text)
+    expected_counts = list_byte_counts(format_lines(*(row | {"_path": "conn"} for row in rows)))
+    assert list_byte_counts(text, "--store-type=conn") == expected_counts and len(expected_counts) == 2
+    for name, options, counts in [("conn.log", [], expected_counts), ("conn_long.log", ["--skip-type=conn_long"], [])]:
+        (tmp_path / name).write_text(text)
+        assert list_byte_counts(tmp_path / name, *options) == counts
+    for row in [make_connection(7, duration=900), make_connection(7, duration=599, conn_state="S1")]:
+        assert len(list_byte_counts(format_lines(*rows, row))) == 3
