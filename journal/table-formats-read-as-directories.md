@@ -12,7 +12,7 @@ table is then read as its log defines it. Hudi, Iceberg and Paimon are refused, 
 **Rejected.** Keeping the refusal of a Delta table with obsolete files. A missing file can be noticed only with the complete
 list, which needs the checkpoint, and with that list a refusal has no advantage over reading.
 
-**Not covered.** A table whose metadata is not above its files (Iceberg's `write.data.path`, DuckLake), and Spark's `_spark_metadata`.
+**Later.** `table-files-without-metadata.md` covers a table whose metadata is not above its files.
 
 **Concatenated Parquet.** The search for a file boundary began at the end of the data that the footer describes. That offset is
 relative to the last file, so a longer last file hid the boundary. Earlier files fit in the bytes that the footer does not account

@@ -38,10 +38,10 @@ def can_read_rows(text, expected_rows, options, true_options):
 
 
 @pytest.mark.parametrize("has_header", [True, False])
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(5))
 def test_every_dialect_of_a_table_gives_its_records_or_a_working_option(seed, has_header):
     generator = random.Random(seed)
-    patterns = [["Switch {}", "Switch {}"], ["web{}", "Rack {}"], ["Core Switch {}", "{} West", "{}"]]
+    patterns = [["Switch {}", "Switch {}"], ["web{}", "Rack {}"], ["Core Switch {}", "{} West", "{}"], ["sw{}", "{}"]]
     patterns = patterns[seed] if seed < len(patterns) else generator.sample(sum(patterns, []), 3)
     rows = [[pattern.format(generator.randint(1, 99)) for pattern in patterns] for _ in range(6)]
     names = [f"{name} Name" if " " in pattern else name for name, pattern in zip(["Host", "Site", "Port"], patterns)]
@@ -67,6 +67,17 @@ def test_every_dialect_of_a_table_gives_its_records_or_a_working_option(seed, ha
 def test_a_header_with_spaces_needs_no_option(separator, rows):
     header = "Host,Rack Name" if rows[0].startswith("web") else "Full Name,Age"
     assert read_rows("\n".join([header, *rows, ""]).replace(",", separator)) == rows
+
+
+def test_the_refusal_of_one_column_with_spaces_names_its_option():
+    text = "Device\nSwitch 1\nSwitch 2\nSwitch 3\n"
+    assert "single column, pass only --header" in read_error(text)
+    assert read_rows(text, "--header") == ["Switch 1", "Switch 2", "Switch 3"]
+
+
+def test_quotes_in_a_table_with_a_header_need_no_option():
+    assert read_rows('Host,Rack Name\nweb1,"Rack 1\nrow 2"\nweb2,Rack 3\n') == ["web1,Rack 1\nrow 2", "web2,Rack 3"]
+    assert read_rows('Host,Rack Name\nweb1,Rack "A"\nweb2,Rack 3\n') == ['web1,Rack "A"', "web2,Rack 3"]
 
 
 @pytest.mark.parametrize(

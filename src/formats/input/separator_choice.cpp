@@ -19,12 +19,14 @@ struct Reading {
       rows.push_back(&row);
       quote_count += std::ranges::count(row.fields | std::views::join, '"');
     }
+    misfit_count = rows.empty() ? SIZE_MAX : source.rows.size() - rows.size();
   }
 
   const Candidate* candidate;
   char separator;
   std::vector<const SampleRow*> rows;
-  size_t quote_count = 0;  // Of the quotes that remain in values.
+  size_t misfit_count = 0;  // Of the other rows. Unlike rows.size(), it does not depend on which lines quotes join.
+  size_t quote_count = 0;   // Of the quotes that remain in values.
 };
 
 std::string format_separator_option(char separator) {
@@ -34,17 +36,18 @@ std::string format_separator_option(char separator) {
 
 [[noreturn]] void reject_readings(const Reading& first, const Reading& second) {
   const SampleRow& row = *first.rows[0];
-  throw_error(ErrorCode::kInvalidInput, "line {}: cannot tell which character separates the fields of {:?}; pass {} or {}",
-              row.line_number, trim_spaces(row.line).substr(0, 80), format_separator_option(first.separator),
+  throw_error(ErrorCode::kInvalidInput,
+              "line {}: cannot tell which character separates the fields of {:?}; pass {} or {}", row.line_number,
+              trim_spaces(row.line).substr(0, 80), format_separator_option(first.separator),
               format_separator_option(second.separator));
 }
 
-// Returns the reading with the most rows, of separators other than a space.
+// Returns the reading with the fewest misfits, of separators other than a space.
 Reading choose_delimiter(std::span<const Candidate> candidates, const InputOptions& options) {
   std::vector<Reading> readings(candidates.begin(), candidates.end());
   const auto get_rank = [&](const Reading& reading) {
     const bool is_decimal_mark = reading.separator == ',' && options.values.has_decimal_comma;
-    return std::tuple(-std::ssize(reading.rows), reading.quote_count, is_decimal_mark && !reading.rows.empty());
+    return std::tuple(reading.misfit_count, reading.quote_count, is_decimal_mark && !reading.rows.empty());
   };
   std::ranges::stable_sort(readings, {}, get_rank);
   if (readings.size() > 1 && !readings[0].rows.empty() && get_rank(readings[0]) == get_rank(readings[1]))
@@ -60,8 +63,8 @@ bool can_spaces_separate(const Reading& spaces, const InputOptions& options) {
          (rows[0].fields.size() > 1 || options.has_header != true);
 }
 
-// Returns true if each comma of `row` is a decimal mark by --decimal-comma, or in a name of Rocketfuel's format, such as
-// "Perth,+Australia4156".
+// Returns true if each comma of `row` is a decimal mark by --decimal-comma, or in a name of Rocketfuel's format, such
+// as "Perth,+Australia4156".
 bool are_commas_in_values(const SampleRow& row, const InputOptions& options) {
   const auto continues_value = [&](const std::string& field) {
     return (options.values.has_decimal_comma && !field.empty() && is_digit(field[0])) ||
@@ -70,10 +73,11 @@ bool are_commas_in_values(const SampleRow& row, const InputOptions& options) {
   return !row.line.contains('"') && std::ranges::all_of(row.fields | std::views::drop(1), continues_value);
 }
 
-// Returns true if `delimited` is no other reading than `spaces`, which has at least as many rows.
+// Returns true if `delimited` is no other reading than `spaces`, which has no more misfits.
 bool is_subsumed(const Reading& delimited, const Reading& spaces, const InputOptions& options) {
   if (delimited.separator == ',')
-    return std::ranges::all_of(delimited.rows, [&](const SampleRow* row) { return are_commas_in_values(*row, options); });
+    return std::ranges::all_of(delimited.rows,
+                               [&](const SampleRow* row) { return are_commas_in_values(*row, options); });
   if (delimited.separator != '\t') return false;
   // A run of spaces includes tabs, and a graph file can mix the two.
   const auto has_inner_space = [](const SampleRow* row) {
@@ -82,7 +86,7 @@ bool is_subsumed(const Reading& delimited, const Reading& spaces, const InputOpt
   const auto is_numeric = [](const SampleRow* row) {
     return std::ranges::all_of(row->fields, [](const auto& field) { return classify_text(field) <= TypeKind::kF64; });
   };
-  if (std::ranges::none_of(delimited.rows, has_inner_space)) return spaces.rows.size() > delimited.rows.size();
+  if (std::ranges::none_of(delimited.rows, has_inner_space)) return spaces.misfit_count < delimited.misfit_count;
   return std::ranges::all_of(spaces.rows, is_numeric);
 }
 
@@ -98,16 +102,18 @@ const Candidate& choose_separator(std::span<const Candidate> candidates, const I
   if (candidates.size() == 1) return candidates[0];
   const Reading delimited = choose_delimiter(candidates.first(candidates.size() - 1), options);
   const Reading spaces(candidates.back());
-  if (!can_spaces_separate(spaces, options) || spaces.rows.size() < delimited.rows.size()) return *delimited.candidate;
-  const bool has_more_rows = spaces.rows.size() > delimited.rows.size();
+  if (!can_spaces_separate(spaces, options) || spaces.misfit_count > delimited.misfit_count)
+    return *delimited.candidate;
+  const bool has_more_rows = spaces.misfit_count < delimited.misfit_count;
   const bool is_minority = delimited.rows.size() < 2 || 2 * delimited.rows.size() < delimited.candidate->rows.size();
   if ((has_more_rows && is_minority) || is_subsumed(delimited, spaces, options)) return *spaces.candidate;
   // A line that only spaces split can be their header, or a title. A header with the delimiter decides for it.
   const auto count_typed_values = [](const Reading& reading) {
     return std::ranges::count_if(reading.rows[0]->fields, is_typed_value);
   };
-  if (has_more_rows || spaces.quote_count < delimited.quote_count ||
-      (options.has_header != true && spaces.quote_count == delimited.quote_count &&
+  const bool has_stray_quotes = spaces.quote_count < delimited.quote_count && delimited.rows[0]->line.contains('"');
+  if (has_more_rows || has_stray_quotes ||
+      (options.has_header != true && spaces.quote_count <= delimited.quote_count &&
        count_typed_values(spaces) > count_typed_values(delimited)))
     reject_readings(delimited, spaces);
   return *delimited.candidate;

@@ -202,13 +202,18 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
   const bool has_title = !has_header.value_or(false) && first_row != best.rows.begin() &&
                          std::prev(first_row)->fields.size() < field_count && !best.rows[0].line.starts_with("sep=");
   const std::string skip_option = has_title ? format_text("--skip-lines {} with ", first_row->line_number - 1) : "";
+  const std::string_view column_advice =
+      has_title && best.dialect.separator == ' ' && best.rows[0].fields.size() == 1
+          ? "; if the first line is the header of a single column, pass only --header"
+          : "";
   check_input(has_header.has_value(),
               "line {}: cannot tell whether \"{:.80}\" is a header or a record; pass {}--header or --no-header, or "
-              "--skip-lines {} if it is a title",
-              first_row->line_number, trim_spaces(first_row->line), skip_option, first_row->line_number);
-  check_input(
-      !has_title, "line {}: expected {} fields, found {}: \"{:.80}\"; if it is a title, pass {}--header or --no-header",
-      best.rows[0].line_number, field_count, best.rows[0].count_values(), trim_spaces(best.rows[0].line), skip_option);
+              "--skip-lines {} if it is a title{}",
+              first_row->line_number, trim_spaces(first_row->line), skip_option, first_row->line_number, column_advice);
+  check_input(!has_title,
+              "line {}: expected {} fields, found {}: \"{:.80}\"; if it is a title, pass {}--header or --no-header{}",
+              best.rows[0].line_number, field_count, best.rows[0].count_values(), trim_spaces(best.rows[0].line),
+              skip_option, column_advice);
   if (has_header == false) {
     check_input(rows.size() < 3 || rows[0].fields.size() == field_count ||
                     rows[0].count_values() == rows[1].count_values() ||
