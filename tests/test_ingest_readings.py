@@ -103,6 +103,7 @@ def test_the_decimal_comma_option_excludes_the_comma_as_a_separator(separator):
 
 def test_a_graph_file_can_have_tabs_or_the_names_of_rocketfuel():
     assert read_rows("Perth,+Australia1 San+Jose,+CA2 7\n" * 2) == ["Perth,+Australia1,San+Jose,+CA2"] * 2
+    assert read_rows("r1\tr2\t5\nr2\t\tr3\t6\nr3\tr4\t7\nr4 r5 8\n") == ["r1,r2", "r2,r3", "r3,r4", "r4,r5"]
     assert read_rows("1 2\t1 1000\n2 3\t1 2000\n") == ["1,2", "2,3"]
 
 

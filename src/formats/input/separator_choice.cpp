@@ -86,8 +86,11 @@ bool is_subsumed(const Reading& delimited, const Reading& spaces, const InputOpt
   const auto is_numeric = [](const SampleRow* row) {
     return std::ranges::all_of(row->fields, [](const auto& field) { return classify_text(field) <= TypeKind::kF64; });
   };
-  if (std::ranges::none_of(delimited.rows, has_inner_space)) return spaces.misfit_count < delimited.misfit_count;
-  return std::ranges::all_of(spaces.rows, is_numeric);
+  const bool has_more_rows = spaces.misfit_count < delimited.misfit_count;
+  if (std::ranges::any_of(delimited.rows, has_inner_space)) return std::ranges::all_of(spaces.rows, is_numeric);
+  // A misfit above the first row with tabs can be a title.
+  const size_t first_row_index = delimited.rows[0] - delimited.candidate->rows.data();
+  return has_more_rows && (delimited.misfit_count > first_row_index || std::ranges::all_of(spaces.rows, is_numeric));
 }
 
 }  // namespace
