@@ -44,7 +44,7 @@ def test_every_dialect_of_a_table_gives_its_records_or_a_working_option(seed, ha
     patterns = [["Switch {}", "Switch {}"], ["web{}", "Rack {}"], ["Core Switch {}", "{} West", "{}"], ["sw{}", "{}"]]
     patterns = patterns[seed] if seed < len(patterns) else generator.sample(sum(patterns, []), 3)
     rows = [[pattern.format(generator.randint(1, 99)) for pattern in patterns] for _ in range(6)]
-    names = [f"{name} Name" if " " in pattern else name for name, pattern in zip(["Host", "Site", "Port"], patterns)]
+    names = [["Host", "Site", "Port"][index] + " Name" * (" " in pattern) for index, pattern in enumerate(patterns)]
     for separator, separator_name in SEPARATOR_NAMES.items():
         for quoting in (csv.QUOTE_MINIMAL, csv.QUOTE_ALL):
             stream = io.StringIO()

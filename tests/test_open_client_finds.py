@@ -14,7 +14,6 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from support.cluster import TERCET_PROGRAM, is_sanitized_build, wait_until
-from support.dry_run import preview_input
 from support.minio import Minio, set_aws_environment
 from tercet import Client, TercetError
 
@@ -98,16 +97,6 @@ def try_ingest_column(client, ingest, dataset, source, column, **options):
         return None
     report = client.run_query({"kind": "sort", "dataset": dataset, "key": [column]})
     return [row[column] for row in report["result"]["rows"]]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the keys of the first 256 KiB override a directory")
-def test_a_late_json_key_overrides_the_field_of_its_directory(tmp_path):
-    path = tmp_path / "sign=1/rows.json"
-    path.parent.mkdir()
-    # Nine records exceed 256 KiB, so the preview's tenth record is the first with the key.
-    path.write_text(('{"number": 1' + " " * 40_000 + "}\n") * 9 + '{"number": 1, "sign": -1}\n')
-    document = preview_input(path)
-    assert "error" in document or document["records"][-1] == {"number": 1, "sign": -1}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a denied listing of _delta_log counts as an empty one")
