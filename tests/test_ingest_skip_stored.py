@@ -212,7 +212,7 @@ def test_only_a_plain_ingest_stores_an_undone_file_again(spool):
     first_id = spool.run_ingest()["batch_id"]
     spool.write_file("a.csv", [1, 2, 3])
     undo_ingest(spool.run_ingest("--skip-stored")["batch_id"])
-    assert "if all those batches were undone" in spool.get_error()
+    assert "its records 3 to 3 were undone" in spool.get_error()
     assert spool.read_values() == [1, 2]
     undo_ingest(first_id)
     spool.run_ingest("--batch-id", "again")

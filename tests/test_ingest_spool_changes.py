@@ -190,18 +190,6 @@ def test_a_grown_retraction_cancels_each_record_once(spool, stored_versions):
     assert spool.store_new("--retract") == (1, 0)
 
 
-def test_a_file_that_was_retracted_in_parts_needs_a_batch_id(spool):
-    spool.write_file("a.csv", [1, 2])
-    spool.run_ingest()
-    paths = [Spool(spool.cluster).write_file("old.csv", [value]) for value in (1, 2)]
-    spool.cluster.run_command("ingest", spool.dataset, *paths, "--retract")
-    spool.write_file("a.csv", [1, 2, 3])
-    assert "undone or retracted, ingest it alone with a new --batch-id" in spool.get_error()
-    store_whole_file(spool, "a.csv")
-    spool.cluster.run_command("dataset", "compact", spool.dataset, "--net")
-    assert spool.read_values() == [1, 2, 3]
-
-
 def test_new_files_at_one_path_that_share_a_row_are_stored_on_request(spool):
     spool.write_file("log.csv", [0, 1])
     spool.write_file("other.csv", [7])
@@ -404,6 +392,9 @@ def test_overlapping_ingests_of_a_changing_spool_store_each_record_once_despite_
             cluster.start_process(process_id)
         if step == 30:
             store_finished_files()
+            for writer in writers:  # A log that grows after an undo of its rows is refused.
+                if writer.path.exists():
+                    writer.rotated_paths.append(writer.path.rename(writer.path.with_stem(f"{writer.path.stem}-undo")))
             expire_before(cluster, spool.dataset, 1)  # The even values.
             undone_id = max(filter(None, acknowledged_counts), key=acknowledged_counts.get)
             values = spool.read_values()

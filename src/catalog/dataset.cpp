@@ -148,6 +148,7 @@ void IngestHistory::mark_undone(IndexEntry entry, uint64_t change_index) {
   ingest.is_undone = true;
   const auto recent = std::ranges::find(recent_ingests, ingest.sequence, &IngestRecord::sequence);
   if (recent != recent_ingests.end()) recent->is_undone = true;
+  if (untracked_commit_time) write_registry(std::array{RegistryEntry{.key = make_undo_key(ingest.id)}}, change_index);
   buffer[entry.first] = {change_index, std::move(ingest)};
 }
 

@@ -172,7 +172,7 @@ inline constexpr size_t kMaxRegistryRequestSize = 4096;  // In keys, digests or 
 
 struct RegistryMatch {
   std::optional<FileVersion> version;
-  bool is_undone = false;  // The version's ingest is remembered, and was undone.
+  bool is_undone = false;  // The version's ingest was undone.
 };
 
 struct ReadRegistryRequest {

@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "base/feature_version.h"
+
 namespace tercet {
 
 inline constexpr size_t kMaxRegistryPathBytes = 512;
@@ -26,13 +28,21 @@ struct FileVersion {
   uint64_t size = 0;
   uint64_t sample_hash = 0;    // Of the first and last bytes.
   uint64_t status_hash = 0;    // Of the inode, size and times.
-  std::string path;            // Empty if the key implies it, if it is too long, or if the file has copies.
+  std::string path;            // Empty if the key implies it, if it is too long, or if it is unknown.
   std::string ingest_id;       // Empty if unknown.
   bool is_size_exact = false;  // The file did not change between the reading of `size` and of its last record.
   bool is_last_record_complete = false;  // False if unknown.
   bool is_appended = false;              // Earlier ingests may have stored its first records.
   std::vector<uint64_t>
       scattered_checksums;  // Of a few records from all parts of the file. Only a path's entry has them.
+  SinceVersion<7> since_version_7;
+  // With `is_appended`, the number of first records that the ingest omitted; 0 if unknown.
+  uint64_t omitted_record_count = 0;
+  uint64_t retraction_count = 0;  // Of the files of retractions that the dataset had before.
+  // These three are 0 if unknown, and for an object.
+  uint64_t host_hash = 0;       // Of the client's host name.
+  uint64_t inode_hash = 0;      // Of the inode's number and creation time.
+  uint64_t directory_hash = 0;  // The same of the parent directory.
 };
 
 // Replaces any entry with the same key.
@@ -40,5 +50,10 @@ struct RegistryEntry {
   RegistryKey key{};
   std::optional<FileVersion> version;
 };
+
+// The texts of the keys are part of the stored format.
+RegistryKey hash_key_text(const std::string& text);
+// The leader writes this key when it undoes the ingest, since the registry outlasts the ingest's record.
+RegistryKey make_undo_key(const std::string& ingest_id);
 
 }  // namespace tercet

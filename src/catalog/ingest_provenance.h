@@ -24,7 +24,7 @@ struct InputFileDigest {
 // Where an ingest's records came from.
 struct IngestProvenance {
   std::vector<InputFileDigest> files;
-  std::string timezone;                            // If not empty, the dataset remembers it for later ingests.
+  std::string timezone;                            // A dataset without records remembers it for later ingests.
   std::map<uint32_t, std::string> exporter_names;  // By the exporter_id that was derived from the name.
   SinceVersion<6> since_version_6;
   std::optional<std::vector<RegistryEntry>> registry_entries;  // Absent if the registry does not track the ingest.

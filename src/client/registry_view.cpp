@@ -22,11 +22,6 @@ void RegistryView::fetch_entries(std::span<const RegistryKey> keys) {
 }
 
 const RegistryMatch* RegistryView::find_entry(const RegistryKey& key) const {
-  const auto entry = assumed_matches_.find(key);
-  return entry == assumed_matches_.end() ? find_stored_entry(key) : &entry->second;
-}
-
-const RegistryMatch* RegistryView::find_stored_entry(const RegistryKey& key) const {
   const auto entry = matches_.find(key);
   return entry == matches_.end() ? nullptr : &entry->second;
 }

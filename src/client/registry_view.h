@@ -21,10 +21,6 @@ class RegistryView {
   void fetch_entries(std::span<const RegistryKey> keys);
   // Returns null unless `key` was fetched and has an entry.
   const RegistryMatch* find_entry(const RegistryKey& key) const;
-  // Likewise, but ignores the assumed entries.
-  const RegistryMatch* find_stored_entry(const RegistryKey& key) const;
-  // Changes only this view.
-  void assume_entry(const RegistryEntry& entry) { assumed_matches_[entry.key] = {.version = entry.version}; }
   // Returns the files of remembered ingests, undone or not, that match `digests`, by index in `digests`.
   std::map<size_t, IngestedFile> fetch_ingested_files(std::span<const InputFileDigest> digests);
   // Reads the whole index at the first call, if it has such files.
@@ -46,7 +42,6 @@ class RegistryView {
   std::string replaced_id_;
   std::optional<RegistryPosition> position_;  // Of the first response.
   std::map<RegistryKey, RegistryMatch> matches_;
-  std::map<RegistryKey, RegistryMatch> assumed_matches_;
   std::optional<UntrackedFiles> untracked_files_;
   int64_t untracked_commit_time_ = 0;
   bool has_forgotten_ingests_ = false;

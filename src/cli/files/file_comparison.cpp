@@ -4,6 +4,8 @@
 
 #include "catalog/digest_name.h"
 #include "cli/files/ingest_digests.h"
+#include "cli/files/retractions.h"
+#include "cli/files/version_history.h"
 #include "formats/input/input_paths.h"
 #include "record/checksum.h"
 #include "record/earlier_schema_view.h"
@@ -51,10 +53,10 @@ void read_blocks_in_order(const TrackedFile& file, const InputOptions& options,
     EarlierSchemaView view(block, file.records.word_count);
     consume_block(view);
   });
+  file.check_same_version();
   if (report.record_count < file.records.count ||
       report.end_records[file.records.added_column_count][0].first_checksum != file.records.first_checksum)
-    throw_error(ErrorCode::kConflict, "{} was replaced while it was read, so nothing is stored; repeat the ingest",
-                file.input.path);
+    throw FileChangedError(file.input.path);
 }
 
 struct UntrackedPrefix {
@@ -88,6 +90,14 @@ std::vector<UntrackedPrefix> list_untracked_prefixes(const TrackedFile& file, co
     }
   });
   return prefixes;
+}
+
+std::vector<std::string> list_live_ingest_ids(std::span<const UntrackedPrefix> prefixes, uint64_t record_count) {
+  std::vector<std::string> ingest_ids;
+  for (const auto& [file, checksum] : prefixes) {
+    if (!file->is_undone && file->digest.record_count == record_count) ingest_ids.push_back(file->ingest_id);
+  }
+  return ingest_ids;
 }
 
 }  // namespace
@@ -127,87 +137,101 @@ bool may_start_with(const TrackedFile& file, const FileVersion& version) {
 }
 
 bool may_be_start_of(const TrackedFile& file, const FileVersion& longer_version) {
-  return file.records.count < longer_version.record_count &&
+  const bool may_end_in_last_record = file.records.count == longer_version.record_count &&
+                                      !file.is_last_record_complete() && file.status.value().size < longer_version.size;
+  return (file.records.count < longer_version.record_count || may_end_in_last_record) &&
          have_equal_samples(file, longer_version, file.get_complete_record_count());
 }
 
-std::optional<RegistryMatch> find_stored_prefix(const TrackedFile& file, std::vector<RegistryMatch> predecessors,
-                                                const InputOptions& options) {
-  const auto earlier = std::ranges::stable_partition(predecessors, [&](const RegistryMatch& match) {
-    return match.version.value().added_column_count == file.records.added_column_count;
-  });
-  std::vector<RegistryMatch> earlier_predecessors(std::from_range, earlier);
-  predecessors.erase(earlier.begin(), earlier.end());
-  std::ranges::stable_sort(predecessors, std::greater(),
-                           [](const RegistryMatch& match) { return match.version.value().record_count; });
-  PrefixChecksums checksums;
+std::vector<RegistryMatch> list_stored_prefixes(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
+                                                const RegistryView& registry, const InputOptions& options) {
+  std::map<uint32_t, PrefixChecksums> checksums;  // By added_column_count.
   for (const auto& [version, is_undone] : predecessors) {
     if (may_start_with(file, version.value()))
-      checksums.insert({{version->record_count - 1, 0}, {version->record_count, 0}});
+      checksums[version->added_column_count].insert({{version->record_count - 1, 0}, {version->record_count, 0}});
   }
-  compute_prefix_checksums(file, options, checksums);
-  const auto prefix = std::ranges::find_if(predecessors, [&](const RegistryMatch& match) {
-    const FileVersion& version = match.version.value();
-    return may_start_with(file, version) && checksums.at(version.record_count) == version.checksum;
-  });
+  for (auto& [count, values] : checksums) compute_prefix_checksums(file.make_view(count), options, values);
+  const auto has_checksum = [&](const FileVersion& version, uint64_t record_count, uint64_t checksum) {
+    return may_start_with(file, version) && checksums.at(version.added_column_count).at(record_count) == checksum;
+  };
+  std::vector<RegistryMatch> matches;
+  uint64_t matched_count = 0;
   for (const RegistryMatch& match : predecessors) {
     const FileVersion& version = match.version.value();
-    if (prefix != predecessors.end() && version.record_count == prefix->version.value().record_count) return *prefix;
-    check_file_is_new(file, version,
-                      may_start_with(file, version) &&
-                          checksums.at(version.record_count - 1) + version.last_record_checksum == version.checksum);
+    if (!has_checksum(version, version.record_count, version.checksum)) continue;
+    matches.push_back(match);
+    matched_count = std::max(matched_count, version.record_count);
   }
-  if (earlier_predecessors.empty()) return std::nullopt;
-  return find_stored_prefix(file.make_view(file.records.added_column_count - 1), std::move(earlier_predecessors),
-                            options);
+  for (const RegistryMatch& match : predecessors | std::views::reverse) {
+    const FileVersion& version = match.version.value();
+    if (version.record_count <= matched_count || match.is_undone || is_retracted(version, registry)) continue;
+    check_file_is_new(file.make_view(version.added_column_count), version,
+                      has_checksum(version, version.record_count - 1, version.checksum - version.last_record_checksum));
+  }
+  return matches;
 }
 
-std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, RegistryView& registry,
-                                                   bool includes_undone, const InputOptions& options) {
+std::set<uint64_t> select_present_checksums(const TrackedFile& file, uint64_t record_count,
+                                            const std::set<uint64_t>& checksums, const InputOptions& options) {
+  std::set<uint64_t> present_checksums;
+  uint64_t index = 0;
+  read_blocks_in_order(file, options, [&](BlockView& block) {
+    for (const uint64_t checksum : list_keyed_checksums(block, file.records.word_count, options.checksum_key)) {
+      if (index++ < record_count && checksums.contains(checksum)) present_checksums.insert(checksum);
+    }
+  });
+  return present_checksums;
+}
+
+std::optional<FileVersion> find_untracked_prefix(TrackedFile& file, RegistryView& registry, bool skips_stored_files,
+                                                 const InputOptions& options) {
   const UntrackedFiles& untracked_files = registry.fetch_untracked_files();
   if (untracked_files.empty() || untracked_files.begin()->first.first >= file.records.count ||
       !file.input.table_directory.empty())
     return std::nullopt;
   const std::vector<UntrackedPrefix> prefixes =
       list_untracked_prefixes(file, untracked_files, options, /*is_negated=*/false);
-  const auto count_live_files = [](std::span<const UntrackedPrefix> files, uint64_t record_count) {
-    return std::ranges::count_if(files, [&](const UntrackedPrefix& prefix) {
-      return !prefix.file->is_undone && prefix.file->digest.record_count == record_count;
-    });
-  };
-  std::vector<UntrackedPrefix> retractions;
-  if (!includes_undone && !prefixes.empty())
-    retractions = list_untracked_prefixes(file, untracked_files, options, /*is_negated=*/true);
+  if (prefixes.empty()) return std::nullopt;
+  const std::vector<UntrackedPrefix> retractions =
+      list_untracked_prefixes(file, untracked_files, options, /*is_negated=*/true);
   for (const auto& [stored_file, checksum] : prefixes | std::views::reverse) {
     const FileVersion version{.added_column_count = file.records.added_column_count,
                               .record_count = stored_file->digest.record_count,
                               .checksum = checksum,
                               .ingest_id = stored_file->ingest_id};
-    if (!includes_undone) {
-      const RegistryKey key = make_retraction_key(version.record_count, checksum);
-      registry.fetch_entries({&key, 1});
-      const auto retraction_count =
-          count_live_files(retractions, version.record_count) + (has_live_retraction(key, registry) ? 1 : 0);
-      if (stored_file->is_undone || count_live_files(prefixes, version.record_count) <= retraction_count) continue;
+    fetch_retractions({&version, 1}, registry);
+    std::vector<std::string> retraction_ids = list_live_ingest_ids(retractions, version.record_count);
+    const std::vector<std::string> tracked_ids = list_retraction_ids(version, registry);
+    const size_t live_count = list_live_ingest_ids(prefixes, version.record_count).size();
+    if (live_count <= retraction_ids.size() + (tracked_ids.empty() ? 0 : 1)) {
+      if (skips_stored_files) refuse_removed_prefix(file, version, /*is_retracted=*/live_count > 0);
+      file.predecessor_retraction_ids.insert_range(retraction_ids);
+      file.predecessor_retraction_ids.insert_range(tracked_ids);
+      continue;
     }
+    if (stored_file->is_undone) continue;
     const DigestName name = parse_digest_name(stored_file->digest.name);
     if (!name.ingest_checksum || !is_same_or_renamed_file(file, name.path))
       refuse_longer_file(file, version, name.path);
-    return RegistryMatch{.version = version, .is_undone = stored_file->is_undone};
+    return version;
   }
   return std::nullopt;
 }
 
-bool has_live_retraction(const RegistryKey& key, const RegistryView& registry) {
-  const RegistryMatch* match = registry.find_entry(key);
-  return match != nullptr && match->version && !match->is_undone;
+void refuse_removed_prefix(const TrackedFile& file, const FileVersion& version, bool is_retracted) {
+  throw_error(ErrorCode::kInvalidInput,
+              "{} starts with the {} records that {} stored, which were {} since, so nothing is stored; to store all "
+              "its rows, ingest it alone without --skip-stored, and to store only the later rows, delete those rows "
+              "from it",
+              file.input.path, version.record_count, describe_ingests(version), is_retracted ? "retracted" : "undone");
 }
 
 void refuse_longer_file(const TrackedFile& file, const FileVersion& version, const std::string& stored_path) {
   throw_error(ErrorCode::kInvalidInput,
               "{} starts with the {} records that {} stored from {}, so nothing is stored; if it is a later version of "
-              "that file, delete those rows from it, and to store all its rows, {}",
-              file.input.path, version.record_count, describe_ingests(version), stored_path, kWholeFileRemedy);
+              "that file, delete those rows from it, unless they were retracted; to store all its rows, {}",
+              file.input.path, version.record_count, describe_ingests(version),
+              stored_path.empty() ? "another path" : stored_path, kWholeFileRemedy);
 }
 
 void check_file_not_edited(TrackedFile file, const FileVersion& version, const InputOptions& options,
@@ -223,12 +247,17 @@ void check_file_not_edited(TrackedFile file, const FileVersion& version, const I
     if (std::ranges::find_first_of(checksums, stored_checksums) != checksums.end()) has_stored_record = true;
     return BlockChecksums();
   });
-  check_input(!has_stored_record,
-              "{} has {} and still has records that {} stored from it, but does not start with all of them, so "
-              "nothing is stored; if it was edited, delete the stored rows from it, and if it is a new file, pass "
-              "--store-rewritten",
-              file.input.path, file.records.count > version.record_count ? "grown" : "changed",
-              describe_ingests(version));
+  check_input(
+      !has_stored_record,
+      "{} has {} and still has records that {} stored from it, but does not start with all of them, so "
+      "nothing is stored. If rows were corrected or removed, first ingest its earlier version with --retract{}. "
+      "If rows were only added, delete the stored rows from it. If the stored rows were all retracted, or if it "
+      "is a new file, pass --store-rewritten",
+      file.input.path, file.records.count > version.record_count ? "grown" : "changed", describe_ingests(version),
+      version.is_appended || version.ingest_id.empty()
+          ? ""
+          : format_text(", or ingest all files of that batch with --replace \"{}\" and without --skip-stored",
+                        version.ingest_id));
 }
 
 }  // namespace tercet

@@ -20,17 +20,17 @@ std::string describe_ingests(const FileVersion& version);
 bool may_start_with(const TrackedFile& file, const FileVersion& version);
 bool may_be_start_of(const TrackedFile& file, const FileVersion& longer_version);
 
-// Returns the longest of `predecessors` whose records are the first ones of `file`.
-std::optional<RegistryMatch> find_stored_prefix(const TrackedFile& file, std::vector<RegistryMatch> predecessors,
-                                                const InputOptions& options);
+// Returns those of `predecessors` whose records are the first ones of `file`, in the same order.
+std::vector<RegistryMatch> list_stored_prefixes(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
+                                                const RegistryView& registry, const InputOptions& options);
+// Returns those of `checksums` that one of the first `record_count` records of `file` has.
+std::set<uint64_t> select_present_checksums(const TrackedFile& file, uint64_t record_count,
+                                            const std::set<uint64_t>& checksums, const InputOptions& options);
 
-// Returns the longest untracked file whose records are the first, but not all, of `file`. Without
-// `includes_undone`, it also ignores the files that were retracted.
-std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, RegistryView& registry,
-                                                   bool includes_undone, const InputOptions& options);
-
-// `key` is of make_retraction_key. Returns false unless it was fetched.
-bool has_live_retraction(const RegistryKey& key, const RegistryView& registry);
+// Returns the longest untracked file whose records are the first, but not all, of `file`. With `skips_stored_files`
+// it refuses one that was undone or retracted, and otherwise ignores it and adds to `predecessor_retraction_ids`.
+std::optional<FileVersion> find_untracked_prefix(TrackedFile& file, RegistryView& registry, bool skips_stored_files,
+                                                 const InputOptions& options);
 
 // `file` does not start with the records of `version`, which was at its path. Requires that it has no sampled one.
 void check_file_not_edited(TrackedFile file, const FileVersion& version, const InputOptions& options,
@@ -38,6 +38,8 @@ void check_file_not_edited(TrackedFile file, const FileVersion& version, const I
 
 // For a `file` that starts with the rows of `version`, although the record `record_number`, from 1, differs.
 [[noreturn]] void refuse_changed_record(const TrackedFile& file, const FileVersion& version, uint64_t record_number);
+// For a `file` that starts with the records of `version`, of which the dataset has none.
+[[noreturn]] void refuse_removed_prefix(const TrackedFile& file, const FileVersion& version, bool is_retracted);
 // For a `file` that starts with the records of `version`, and may or may not be the same file.
 [[noreturn]] void refuse_longer_file(const TrackedFile& file, const FileVersion& version,
                                      const std::string& stored_path);

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "cli/files/bad_files.h"
 #include "cli/terminal.h"
 #include "client/ingest_uploader.h"
 
@@ -32,9 +33,7 @@ void handle_stop_signals() {
 
 // A restarted follower has the same ID, and so replaces its earlier report.
 uint64_t make_follower_id(std::span<const std::string> paths) {
-  std::array<char, 256> host_name{};
-  ::gethostname(host_name.data(), host_name.size());
-  uint64_t id = hash_bytes(view_bytes(host_name));
+  uint64_t id = get_host_hash();
   for (const std::string& path : paths) id = hash_bytes(view_bytes(std::filesystem::absolute(path).native()), id);
   return id;
 }
@@ -49,19 +48,25 @@ enum class FileState : uint8_t {
 
 struct FollowedFile {
   InputFile input;
-  uint64_t status_hash = 0;
-  Clock::time_point observation_time = Clock::now();  // When `status_hash` was first seen.
+  FileStatus status;
+  std::optional<Clock::time_point> observation_time;  // The end of the listing that first saw `status`.
   FileState state = FileState::kUnfinished;
 
   bool is_pending() const { return state == FileState::kFinished || state == FileState::kUnreadable; }
-  bool has_changed() const { return read_file_status(input.path).value_or(FileStatus()).hash != status_hash; }
+  TrackedFile track_file(bool is_retraction) const {
+    TrackedFile file(input, is_retraction);
+    file.status = status;
+    file.may_grow = false;
+    return file;
+  }
+  bool has_changed() const { return track_file(/*is_retraction=*/false).has_changed(); }
 };
 
 class Follower {
  public:
-  Follower(ClusterClient& cluster, IngestRequest request, Duration interval,
+  Follower(CommandContext& context, IngestRequest request, Duration interval,
            std::function<InputOptions()> resolve_options, std::function<void(const IngestOutcome&)> print_receipt)
-      : cluster_(cluster),
+      : context_(context),
         request_(std::move(request)),
         interval_(interval),
         resolve_options_(std::move(resolve_options)),
@@ -71,6 +76,7 @@ class Follower {
 
   void store_finished_files() {
     list_files();
+    check_history();
     std::vector<FollowedFile*> batch;
     uint64_t batch_bytes = 0;
     for (FollowedFile& file : files_ | std::views::values) {
@@ -87,7 +93,13 @@ class Follower {
 
  private:
   void list_files() {
-    std::vector<std::string> paths = has_listed_files() ? paths_ : resolve_options_().paths;
+    std::vector<std::string> paths = paths_;
+    if (!has_listed_files()) {
+      const InputOptions options = resolve_options_();
+      paths = options.paths;
+      is_retraction_ = options.is_retraction;
+    }
+    const Clock::time_point start_time = Clock::now();
     std::set<std::string> listing_errors;
     InputFiles listing = list_input_files(paths, /*allows_empty_input=*/true, &listing_errors);
     paths_ = std::move(paths);
@@ -98,51 +110,100 @@ class Follower {
       if (!status) continue;
       const auto known = files_.find(input.path);
       FollowedFile& file = files[input.path];
-      if (known != files_.end() && known->second.status_hash == status->hash) file = std::move(known->second);
+      if (known != files_.end() && known->second.status.hash == status->hash) file = std::move(known->second);
       file.input = std::move(input);
-      file.status_hash = status->hash;
-      // The first test spares a backlog the wait, and the second allows for a file server whose clock is ahead.
-      const bool is_finished =
-          (status->is_settled && Duration(get_unix_milliseconds() - status->change_time) >= interval_) ||
-          Clock::now() - file.observation_time >= std::max<Duration>(interval_, 2s);
-      if (file.state == FileState::kUnfinished && is_finished) file.state = FileState::kFinished;
+      file.status = *status;
+      // Only this process's clock counts, since a file server's can differ from it.
+      const Duration min_duration = status->is_settled ? interval_ : std::max<Duration>(interval_, 2s);
+      if (file.state == FileState::kUnfinished && file.observation_time &&
+          start_time - *file.observation_time >= min_duration)
+        file.state = FileState::kFinished;
     }
     files_ = std::move(files);
+    // With one time per listing, the files that appear together are compared with each other.
+    const Clock::time_point end_time = Clock::now();
+    for (FollowedFile& file : files_ | std::views::values)
+      file.observation_time = file.observation_time.value_or(end_time);
     for (const std::string& message : listing_errors) {
       if (!listing_errors_.contains(message)) print_warning("bad file: " + message);
     }
     listing_errors_ = std::move(listing_errors);
   }
 
-  // After an error that a file or their number can have caused, it tries each half of `files`.
+  // A restore, a recovery or a drop that removes stored files also removes the marker that was written after them.
+  void check_history() {
+    if (!marker_) return;
+    RegistryView registry(context_.get_cluster(), request_.dataset);
+    registry.fetch_entries({&marker_key_, 1});
+    const RegistryMatch* match = registry.find_entry(marker_key_);
+    if (match != nullptr && match->version.value().checksum == *marker_) return;
+    marker_.reset();
+    for (FollowedFile& file : files_ | std::views::values) {
+      if (file.state >= FileState::kStored) file.state = FileState::kFinished;
+    }
+  }
+
+  // Files without records create no dataset.
+  void write_marker(bool has_records) {
+    check_history();
+    RegistryView registry(context_.get_cluster(), request_.dataset);
+    registry.fetch_entries({&marker_key_, 1});
+    if (registry.get_position().created_sequence == 0 && !has_records) return;
+    const uint64_t marker = generate_random_bits();
+    registry.write_entries(std::array{RegistryEntry{marker_key_, FileVersion{.checksum = marker}}});
+    marker_ = marker;
+  }
+
+  // Stores `files` in one commit, without those that change or that an error concerns.
   void store_files(std::vector<FollowedFile*> files) {
-    std::erase_if(files, std::mem_fn(&FollowedFile::has_changed));
-    if (files.empty() || is_stop_requested) return;
+    for (size_t error_count = 0; !is_stop_requested;) {
+      std::erase_if(files, [](const FollowedFile* file) { return !file->is_pending() || file->has_changed(); });
+      if (files.empty()) return;
+      try {
+        return commit_files(files);
+      } catch (const Error& error) {
+        if (std::ranges::any_of(files, &FollowedFile::has_changed)) continue;
+        const std::vector<InputFile> inputs(std::from_range, files | std::views::transform(&FollowedFile::input));
+        const bool is_invalid = error.get_code() == ErrorCode::kInvalidInput;
+        // With many bad files, one commit attempt for each would take quadratic time.
+        BadFiles bad_files = find_bad_files(inputs, error, resolve_options_(), /*checks_each_file=*/++error_count == 2);
+        const bool may_be_too_large = error.get_code() == ErrorCode::kResourceExhausted && files.size() > 1;
+        if (bad_files.empty() && !is_invalid && !may_be_too_large) throw;
+        // The leader has refused the files, after they were compared with each other.
+        if (bad_files.empty() && files.size() > 1) {
+          const auto middle = files.begin() + std::ssize(files) / 2;
+          store_files({files.begin(), middle});
+          return store_files({middle, files.end()});
+        }
+        if (bad_files.empty()) bad_files.emplace(0, error);
+        for (const auto& [index, file_error] : bad_files | std::views::reverse) {
+          report_bad_file(*files[index], file_error);
+          files.erase(files.begin() + static_cast<ptrdiff_t>(index));
+        }
+      }
+    }
+  }
+
+  static void report_bad_file(FollowedFile& file, const Error& error) {
+    const FileState state = error.get_code() == ErrorCode::kInvalidInput ? FileState::kInvalid : FileState::kUnreadable;
+    const std::string_view message = error.what();
+    if (std::exchange(file.state, state) != state)
+      print_warning(
+          format_text("bad file: {}{}", message.contains(file.input.path) ? "" : file.input.path + ": ", message));
+  }
+
+  void commit_files(std::span<FollowedFile* const> files) {
     send_report();
     request_.listed_files.emplace();
-    for (const FollowedFile* file : files) request_.listed_files->push_back(file->input);
-    IngestOutcome outcome;
-    try {
-      outcome = ingest_files(cluster_, request_, resolve_options_);
-    } catch (const Error& error) {
-      const std::string_view message = error.what();
-      const bool is_invalid = error.get_code() == ErrorCode::kInvalidInput;
-      const auto is_named = [&](const FollowedFile* file) { return message.contains(file->input.path); };
-      const bool may_be_too_large = error.get_code() == ErrorCode::kResourceExhausted && files.size() > 1;
-      if (!is_invalid && !may_be_too_large && std::ranges::none_of(files, is_named)) throw;
-      if (files.size() > 1) {
-        const auto middle = files.begin() + std::ssize(files) / 2;
-        store_files({files.begin(), middle});
-        store_files({middle, files.end()});
-      } else if (!files[0]->has_changed()) {
-        const FileState state = is_invalid ? FileState::kInvalid : FileState::kUnreadable;
-        if (std::exchange(files[0]->state, state) != state)
-          print_warning(format_text("bad file: {}{}", is_named(files[0]) ? "" : files[0]->input.path + ": ", message));
-      }
-      return;
+    for (const FollowedFile* file : files) request_.listed_files->push_back(file->track_file(is_retraction_));
+    const IngestOutcome outcome = ingest_files(context_.get_cluster(), request_, resolve_options_);
+    if (outcome.receipt) {
+      print_receipt_(outcome);
+    } else {
+      for (const std::string& note : outcome.report.notes) print_diagnostic("note: " + note);
     }
+    write_marker(outcome.receipt.has_value());
     for (FollowedFile* file : files) file->state = FileState::kStored;
-    if (outcome.receipt) print_receipt_(outcome);
   }
 
   void send_report() {
@@ -154,27 +215,31 @@ class Follower {
       report.backlog_file_count += file.state == FileState::kFinished ? 1 : 0;
       report.bad_file_count += file.state >= FileState::kInvalid ? 1 : 0;
     }
-    call_upload_route(cluster_, report);
+    call_upload_route(context_.get_cluster(), report);
   }
 
-  ClusterClient& cluster_;
+  CommandContext& context_;
   IngestRequest request_;
   Duration interval_;
   std::function<InputOptions()> resolve_options_;
   std::function<void(const IngestOutcome&)> print_receipt_;
   std::vector<std::string> paths_;
+  bool is_retraction_ = false;
   std::map<std::string, FollowedFile> files_;  // By path.
   std::set<std::string> listing_errors_;
+  RegistryKey marker_key_ = {generate_random_bits(), generate_random_bits()};
+  std::optional<uint64_t> marker_;
 };
 
 }  // namespace
 
-void follow_files(ClusterClient& cluster, IngestRequest request, Duration interval,
+void follow_files(CommandContext& context, IngestRequest request, Duration interval,
                   const std::function<InputOptions()>& resolve_options,
                   const std::function<void(const IngestOutcome&)>& print_receipt) {
+  context.get_cluster();  // Fails at once without a valid --cluster.
   handle_stop_signals();
   request.skips_stored_files = true;
-  Follower follower(cluster, std::move(request), interval, resolve_options, print_receipt);
+  Follower follower(context, std::move(request), interval, resolve_options, print_receipt);
   while (!is_stop_requested) {
     try {
       follower.store_finished_files();
@@ -184,6 +249,8 @@ void follow_files(ClusterClient& cluster, IngestRequest request, Duration interv
           (code == ErrorCode::kInvalidInput && !follower.has_listed_files()))
         throw;
       print_warning(format_text("{}; the follower will try again", exception.what()));
+      // A client reads only once whether its cluster is stopped.
+      if (code == ErrorCode::kUnavailable) context.cluster.reset();
     }
     for (const auto deadline = Clock::now() + interval / kScansPerInterval;
          !is_stop_requested && Clock::now() < deadline;)

@@ -150,20 +150,20 @@ void preview_input(const IngestArguments& arguments, CommandContext& context) {
   if (arguments.sort_key) parse_sort_key(schema, *arguments.sort_key);
   Json records = Json::array();
   // One thread keeps the records in input order.
-  const std::optional<InputReport> report = reader.read_new_records(1, [&](Block& block) {
+  InputReport report = reader.read_new_records(1, [&](Block& block) {
     for (size_t row = 0; row < block.get_row_count() && records.size() < kPreviewRowCount; ++row) {
       records.push_back(format_record(schema, block, row));
     }
     return reader.compute_checksums(block);
   });
-  if (!report) throw Error(ErrorCode::kConflict, "a file was rewritten while it was read; repeat the command");
+  report.notes.merge(selection.skipped_files.notes);
   if (arguments.batch_id.empty()) check_files_differ(selection.files);
   const MappingDescription& mapping = reader.get_mapping();
   Json document = {{"format", mapping.format_name},
                    {"schema", format_schema(schema)},
                    {"mapping", Json::object()},
                    {"records", records},
-                   {"record_count", report->record_count}};
+                   {"record_count", report.record_count}};
   std::vector<std::vector<std::string>> mapping_rows = {{"COLUMN", "TYPE", "FROM"}};
   for (const auto& [name, source] : mapping.column_sources) {
     const auto index = schema.find_column(name);
@@ -178,11 +178,11 @@ void preview_input(const IngestArguments& arguments, CommandContext& context) {
       record_rows.back().push_back(value.is_string() ? value.get<std::string>() : format_json(value));
     }
   }
-  const std::string skipped_text = report_input(*report, selection.skipped_file_count, document);
+  const std::string skipped_text = report_input(report, selection.skipped_file_count, document);
   context.print_result(
       document, format_text("Format: {}\n\n{}\n{}{} records are valid; nothing was stored.\n{}", mapping.format_name,
                             format_table(mapping_rows), records.empty() ? "" : format_table(record_rows) + '\n',
-                            report->record_count, skipped_text));
+                            report.record_count, skipped_text));
 }
 
 void run_ingest(const IngestArguments& arguments, CommandContext& context) {
@@ -195,8 +195,8 @@ void run_ingest(const IngestArguments& arguments, CommandContext& context) {
   check_input(arguments.interval_seconds >= 0.1 && arguments.interval_seconds <= 86'400,
               "--interval {} must be from 0.1 to 86400", arguments.interval_seconds);
   validate_value_options(arguments.input.values);
-  follow_files(context.get_cluster(), arguments, Duration(std::llround(1000 * arguments.interval_seconds)),
-               resolve_options, print_receipt);
+  follow_files(context, arguments, Duration(std::llround(1000 * arguments.interval_seconds)), resolve_options,
+               print_receipt);
 }
 
 void add_ingest_command(CLI::App& app, CommandContext& context) {

@@ -33,34 +33,59 @@ void add_records(FileRecords& records, size_t count, BlockChecksums checksums) {
   std::atomic_ref(records.checksum) += checksums.keyed_checksum;
 }
 
-// `checksums` are those of all columns.
-void add_block(TrackedFile& file, Block& block, BlockChecksums checksums, const ChecksumKey& key) {
-  add_records(file.records, block.get_row_count(), checksums);
-  const size_t word_count = file.records.word_count;
-  if (file.is_retraction() || (block.get_row_count() > 0 && *block.get_words(word_count - 1) == 0)) {
-    NegatedView view(block, word_count);
-    std::atomic_ref(file.records.negated_count) += block.get_row_count();
-    std::atomic_ref(file.records.negated_checksum) += compute_keyed_checksum(view, word_count, key);
+bool has_value_in_all_rows(Block& block, size_t first_word, std::span<const Word> value) {
+  for (size_t index = 0; index < value.size(); ++index) {
+    const std::span words(block.get_words(first_word + index), block.get_row_count());
+    if (std::ranges::any_of(words, [&](Word word) { return word != value[index]; })) return false;
   }
-  for (FileRecords& records : file.earlier_records) {
+  return true;
+}
+
+// Thread-safe. Returns the checksums of the negated rows.
+std::vector<uint64_t> add_negated_records(FileRecords& records, Block& block, const ChecksumKey& key) {
+  EarlierSchemaView view(block, records.word_count);
+  NegatedView negated_view(view, records.word_count);
+  std::vector<uint64_t> checksums = list_keyed_checksums(negated_view, records.word_count, key);
+  std::atomic_ref(records.negated_count) += block.get_row_count();
+  std::atomic_ref(records.negated_checksum) += std::ranges::fold_left(checksums, uint64_t{0}, std::plus());
+  return checksums;
+}
+
+// `checksums` are those of all columns. Returns those of the records that `block` cancels, if it has only retractions.
+std::vector<uint64_t> add_block(TrackedFile& file, Block& block, BlockChecksums checksums, const Schema& schema,
+                                const ChecksumKey& key) {
+  add_records(file.records, block.get_row_count(), checksums);
+  bool may_cancel_file =
+      file.is_retraction() || has_value_in_all_rows(block, file.records.word_count - 1, std::array<Word, 1>{0});
+  std::vector<uint64_t> cancelled_checksums;
+  if (may_cancel_file) cancelled_checksums = add_negated_records(file.records, block, key);
+  for (FileRecords& records : file.earlier_records | std::views::reverse) {
     EarlierSchemaView view(block, records.word_count);
     add_records(records, block.get_row_count(), compute_block_checksums(view, records.word_count, key));
+    // The records from before a column was added have its default.
+    may_cancel_file = may_cancel_file && has_value_in_all_rows(block, records.word_count - 1,
+                                                               schema.default_values[records.added_column_count]);
+    if (may_cancel_file) add_negated_records(records, block, key);
   }
+  return cancelled_checksums;
 }
 
 void clear_records(TrackedFile& file, std::span<const size_t> word_counts) {
   file.earlier_records.clear();
+  file.cancelled_checksums.clear();
   for (uint32_t count = 0; count < word_counts.size(); ++count) {
     file.records = {.added_column_count = count, .word_count = word_counts[count]};
     if (count + 1 < word_counts.size()) file.earlier_records.push_back(file.records);
   }
 }
 
-void set_end_records(FileRecords& records, const InputReport& report, size_t file_index) {
+void finish_records(FileRecords& records, const InputReport& report, size_t file_index) {
   const EndRecords& ends = report.end_records[records.added_column_count][file_index];
   records.first_checksum = ends.first_checksum;
   records.last_checksum = ends.last_checksum;
   records.samples = ends.samples;
+  // A sum over only some blocks would depend on their boundaries.
+  if (records.negated_count != records.count) records.negated_count = records.negated_checksum = 0;
 }
 
 std::string read_unterminated_text(const TrackedFile& file) {
@@ -71,6 +96,7 @@ std::string read_unterminated_text(const TrackedFile& file) {
 }
 
 constexpr size_t kScatteredRecordCount = 12;
+constexpr size_t kCancelledRecordCount = 128;
 
 // Returns the checksums of evenly spaced rows, which then replace the rows of `block`.
 std::vector<uint64_t> sample_checksums(Block& block, const ChecksumKey& key) {
@@ -85,10 +111,12 @@ std::vector<uint64_t> sample_checksums(Block& block, const ChecksumKey& key) {
 }
 
 // The lowest checksums of all blocks are a uniform sample.
-void merge_lowest_checksums(std::vector<uint64_t>& lowest, std::span<const uint64_t> checksums) {
-  lowest.append_range(checksums);
+void merge_lowest_checksums(std::vector<uint64_t>& lowest, std::span<const uint64_t> checksums, size_t max_count) {
+  const uint64_t limit = lowest.size() == max_count ? lowest.back() : UINT64_MAX;
+  std::ranges::copy_if(checksums, std::back_inserter(lowest), [&](uint64_t checksum) { return checksum <= limit; });
   std::ranges::sort(lowest);
-  lowest.resize(std::min(lowest.size() - std::ranges::unique(lowest).size(), kScatteredRecordCount));
+  lowest.resize(std::min(lowest.size() - std::ranges::unique(lowest).size(), max_count));
+  if (lowest.capacity() > 4 * max_count) lowest.shrink_to_fit();
 }
 
 }  // namespace
@@ -115,22 +143,42 @@ size_t DigestingReader::choose_open_segment_bytes() const {
                                                                                                         : 128 * kMiB;
 }
 
-std::optional<InputReport> DigestingReader::read_new_records(
-    size_t thread_count, const std::function<BlockChecksums(Block&)>& consume_block) {
+InputOptions DigestingReader::fix_schema(InputOptions options) const {
+  options.schema = get_schema();
+  options.kept_fields.clear();
+  return options;
+}
+
+InputReport DigestingReader::read_new_records(size_t thread_count,
+                                              const std::function<BlockChecksums(Block&)>& consume_block) {
+  InputReport report;
+  try {
+    report = read_records(thread_count, consume_block);
+  } catch (const Error&) {
+    std::ranges::for_each(files_, &TrackedFile::check_same_version);  // The change may have caused the error.
+    throw;
+  }
+  std::ranges::for_each(files_, &TrackedFile::check_same_version);
+  return report;
+}
+
+InputReport DigestingReader::read_records(size_t thread_count,
+                                          const std::function<BlockChecksums(Block&)>& consume_block) {
   if (get_schema().get_word_count() > kMaxNarrowWordCount) thread_count = std::min(thread_count, kMaxWideThreadCount);
   const std::vector<size_t> word_counts = list_schema_word_counts(get_schema());
   for (TrackedFile& file : files_) {
     clear_records(file, word_counts);
     if (file.stored_record_count > 0) thread_count = 1;  // One thread keeps the records in input order.
   }
-  bool has_changed_prefix = false;
+  const TrackedFile* changed_file = nullptr;
   const auto remove_stored_rows = [&](TrackedFile& file, Block& block) {
     const size_t row_count = block.get_row_count();
     const size_t stored_count = std::min<uint64_t>(row_count, file.stored_record_count - file.records.count);
     block.set_row_count(stored_count);
-    add_block(file, block, compute_checksums(block), key_);
-    has_changed_prefix |= file.records.count == file.stored_record_count &&
-                          file.get_records(file.stored_added_column_count).checksum != file.stored_checksum;
+    add_block(file, block, compute_checksums(block), get_schema(), key_);
+    if (file.records.count == file.stored_record_count &&
+        file.get_records(file.stored_added_column_count).checksum != file.stored_checksum)
+      changed_file = &file;
     for (size_t word = 0; word < block.get_word_count(); ++word) {
       Word* words = block.get_mutable_words(word);
       std::copy(words + stored_count, words + row_count, words);
@@ -144,7 +192,7 @@ std::optional<InputReport> DigestingReader::read_new_records(
   InputReport report = read_blocks(thread_count, [&](Block& block, size_t file_index) {
     TrackedFile& file = files_[file_index];
     if (std::atomic_ref(file.records.count) < file.stored_record_count) remove_stored_rows(file, block);
-    add_block(file, block, consume_block(block), key_);
+    const std::vector<uint64_t> cancelled_checksums = add_block(file, block, consume_block(block), get_schema(), key_);
     const uint64_t total_count = record_count += block.get_row_count();
     const auto fraction = get_progress();
     progress_line.show_text(format_text("ingest: {}{} records, {:.1f}M/s",
@@ -152,17 +200,20 @@ std::optional<InputReport> DigestingReader::read_new_records(
                                         total_count / 1e6 / get_seconds_since(start_time)));
     const std::vector<uint64_t> checksums = sample_checksums(block, key_);
     const std::scoped_lock lock(mutex);
-    merge_lowest_checksums(file.scattered_checksums, checksums);
+    merge_lowest_checksums(file.scattered_checksums, checksums, kScatteredRecordCount);
+    merge_lowest_checksums(file.cancelled_checksums, cancelled_checksums, kCancelledRecordCount);
   });
   report.record_count = record_count;
   for (const auto& [index, file] : std::views::enumerate(files_)) {
-    set_end_records(file.records, report, index);
-    for (FileRecords& records : file.earlier_records) set_end_records(records, report, index);
+    finish_records(file.records, report, index);
+    for (FileRecords& records : file.earlier_records) finish_records(records, report, index);
     file.is_size_exact = file.status && !file.has_changed();
     file.unterminated_text = read_unterminated_text(file);
-    has_changed_prefix |= file.records.count < file.stored_record_count;
+    if (file.records.count < file.stored_record_count) changed_file = &file;
   }
-  return has_changed_prefix ? std::nullopt : std::optional(std::move(report));
+  if (changed_file != nullptr) throw FileChangedError(changed_file->input.path);
+  report.end_records.clear();
+  return report;
 }
 
 bool are_parts_of_one_table(const InputFile& left, const InputFile& right) {

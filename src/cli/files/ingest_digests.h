@@ -16,15 +16,19 @@ class DigestingReader : public InputReader {
   DigestingReader(const InputOptions& options, std::span<TrackedFile> files, InputFiles listing = {});
 
   // Passes each file's records after its `stored_record_count` to `consume_block`, which returns their checksums, and
-  // sets its `records`. Shows the progress. Returns nullopt if the omitted records do not have `stored_checksum`.
-  std::optional<InputReport> read_new_records(size_t thread_count,
-                                              const std::function<BlockChecksums(Block&)>& consume_block);
+  // sets its `records`. Shows the progress. Throws FileChangedError unless each file was read as one version, whose
+  // omitted records have `stored_checksum`.
+  InputReport read_new_records(size_t thread_count, const std::function<BlockChecksums(Block&)>& consume_block);
+  // Returns `options` with this reader's schema, so that any subset of the files gives the same records.
+  InputOptions fix_schema(InputOptions options) const;
   const ChecksumKey& get_checksum_key() const { return key_; }
   BlockChecksums compute_checksums(Block& block) const;
   // With the limit on threads, this keeps the client under 512 MiB.
   size_t choose_open_segment_bytes() const;
 
  private:
+  InputReport read_records(size_t thread_count, const std::function<BlockChecksums(Block&)>& consume_block);
+
   std::span<TrackedFile> files_;
   ChecksumKey key_;
 };

@@ -5,7 +5,9 @@
 
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "cli/files/retractions.h"
 #include "cli/files/stored_devices.h"
+#include "cli/files/version_history.h"
 #include "cli/terminal.h"
 
 namespace tercet {
@@ -48,8 +50,8 @@ class IngestAttempt {
                               request_.listed_files ? read_new_files : nullptr);
     outcome_.skipped_file_count = selection_.skipped_file_count;
     std::vector<TrackedFile>& files = selection_.files;
-    registry_.write_entries(selection_.skipped_entries);
-    if (files.empty()) return outcome_;
+    registry_.write_entries(std::exchange(selection_.skipped_files.entries, {}));
+    if (files.empty()) return finish_outcome();
     evaluate_failpoint("ingest.after_selection");
     uint64_t new_record_count = 0;
     for (const TrackedFile& file : files) new_record_count += file.records.count - file.stored_record_count;
@@ -57,11 +59,16 @@ class IngestAttempt {
       const std::vector<FileRecords> selected_records(std::from_range,
                                                       files | std::views::transform(&TrackedFile::records));
       DigestingReader reader(selection_.options, files, selection_.listing);
-      if (!upload_records(reader) || (request_.skips_stored_files && !is_selection_current(selected_records)))
-        return std::nullopt;
+      upload_records(reader);
+      if (request_.skips_stored_files) check_selection_current(selected_records);
     }
     outcome_.receipt = commit_files(*session_);
-    return outcome_.receipt ? std::optional(std::move(outcome_)) : std::nullopt;
+    return outcome_.receipt ? std::optional(finish_outcome()) : std::nullopt;
+  }
+
+  // A pipe cannot be read again.
+  bool is_repeatable() const {
+    return std::ranges::all_of(selection_.files, [](const TrackedFile& file) { return file.status.has_value(); });
   }
 
  private:
@@ -69,8 +76,21 @@ class IngestAttempt {
   bool has_device_names() const { return !outcome_.report.device_names.empty(); }
   bool stores_whole_files() const { return has_batch_id() && !request_.skips_stored_files; }
 
-  // Discards any earlier upload. Returns false if the stored records of a file have changed.
-  bool upload_records(DigestingReader& reader) {
+  IngestOutcome finish_outcome() {
+    const InputOptions& options = selection_.options;
+    outcome_.report.notes.merge(selection_.skipped_files.notes);
+    if (outcome_.receipt && !options.values.timezone.empty() && options.values.timezone != options.dataset_timezone) {
+      const std::optional<DatasetDefaults> defaults = describe_ingest_target(cluster_, request_.dataset).defaults;
+      if (defaults && defaults->timezone != options.values.timezone)
+        outcome_.report.notes.insert(format_text(
+            "--timezone {} applies only to this ingest, since the dataset has other records; it remembers {}",
+            options.values.timezone, defaults->timezone.empty() ? "no zone" : defaults->timezone));
+    }
+    return std::move(outcome_);
+  }
+
+  // Discards any earlier upload.
+  void upload_records(DigestingReader& reader) {
     session_.reset();
     if (reader.is_schema_inferred())
       print_diagnostic("note: inferred the schema " + describe_columns(reader.get_schema()));
@@ -85,23 +105,21 @@ class IngestAttempt {
                                                              .open_segment_bytes = reader.choose_open_segment_bytes(),
                                                              .sort_key = request_.sort_key,
                                                              .checksum_key = reader.get_checksum_key()});
-    schema_ = reader.get_schema();
-    auto report =
+    fixed_options_ = reader.fix_schema(selection_.options);
+    outcome_.report =
         reader.read_new_records(request_.thread_count, [&](Block& block) { return session_->append_block(block); });
-    if (report) outcome_.report = std::move(*report);
-    return report.has_value();
   }
 
   // A file may have grown since its selection, unless it has become a stored one.
-  bool is_selection_current(std::span<const FileRecords> selected_records) {
-    std::vector<RegistryKey> keys;
+  void check_selection_current(std::span<const FileRecords> selected_records) {
     for (const auto& [file, selected] : std::views::zip(selection_.files, selected_records)) {
       if (file.records == selected) continue;
-      if (file.records.first_checksum != selected.first_checksum || file.records.count <= selected.count) return false;
-      keys.push_back(file.make_content_key());
+      const RegistryKey key = file.make_content_key();
+      registry_.fetch_entries({&key, 1});
+      if (file.records.first_checksum != selected.first_checksum || file.records.count <= selected.count ||
+          registry_.find_entry(key) != nullptr)
+        throw FileChangedError(file.input.path);
     }
-    registry_.fetch_entries(keys);
-    return std::ranges::none_of(keys, [&](const RegistryKey& key) { return registry_.find_entry(key) != nullptr; });
   }
 
   IngestProvenance describe_provenance(const RegistryView& registry) {
@@ -109,7 +127,8 @@ class IngestAttempt {
                                 .timezone = selection_.options.values.timezone};
     for (const auto& [id, name] : outcome_.report.exporter_names | std::views::take(kMaxReportedExporterCount))
       provenance.exporter_names.emplace(id, name.substr(0, kMaxReportedExporterSize));
-    provenance.registry_entries = list_new_entries(selection_.files, registry, outcome_.batch_id);
+    provenance.registry_entries =
+        list_new_entries(selection_.files, registry, outcome_.batch_id, request_.skips_stored_files);
     if (has_device_names()) provenance.registry_entries->push_back({.key = make_device_names_key()});
     return provenance;
   }
@@ -119,8 +138,9 @@ class IngestAttempt {
     RegistryGuard guard{.position = registry.get_position()};
     if (has_device_names()) guard.keys.push_back(make_device_names_key());
     for (const TrackedFile& file : selection_.files) {
-      if (file.status && file.records.count > 0 && !stores_whole_files())
-        guard.keys.append_range(std::array{file.make_content_key(), file.make_first_record_key()});
+      guard.keys.append_range(list_guard_keys(file, registry));
+      if (file.records.may_cancel_file())
+        guard.keys.push_back(make_retraction_log_key(file.records.added_column_count));
       if (!file.unterminated_text.empty()) guard.keys.push_back(make_text_sizes_key());
     }
     return guard;
@@ -130,7 +150,9 @@ class IngestAttempt {
   void check_device_names(const RegistryView& registry) {
     if (!has_device_names() || registry.get_position().created_sequence == 0) return;
     InputOptions options = selection_.options;
-    options.list_stored_devices = [&] { return list_stored_devices(cluster_, request_.dataset, schema_); };
+    options.list_stored_devices = [&] {
+      return list_stored_devices(cluster_, request_.dataset, fixed_options_.schema.value());
+    };
     DeviceNameRegistry::check_names(outcome_.report.device_names, options);
   }
 
@@ -152,16 +174,17 @@ class IngestAttempt {
     while (true) {
       RegistryView registry(cluster_, request_.dataset, request_.replaced_id);
       if (stores_whole_files()) {
-        mark_grown_files(selection_.files, registry);
+        fetch_latest_versions(selection_.files, registry);
       } else {
-        check_files_not_grown(selection_.files, registry, selection_.options, request_.thread_count);
+        check_files_not_grown(selection_.files, registry, fixed_options_, request_.thread_count);
       }
+      if (!request_.replaced_id.empty())
+        check_replaced_files(selection_.files, registry, request_.dataset, request_.replaced_id);
       check_device_names(registry);
       if (const auto receipt = commit_batch(registry)) return receipt;
       const std::optional<DatasetDefaults> defaults = describe_ingest_target(cluster_, request_.dataset).defaults;
       if (!defaults || defaults->schema.default_values.size() == conditions.earlier_checksums.size()) continue;
-      if (std::ranges::all_of(selection_.files, [](const TrackedFile& file) { return file.status.has_value(); }))
-        return std::nullopt;
+      if (is_repeatable()) return std::nullopt;
       throw_error(ErrorCode::kConflict,
                   "dataset \"{}\" gained a column during this ingest, so nothing is stored; repeat it",
                   request_.dataset);
@@ -173,7 +196,7 @@ class IngestAttempt {
   RegistryView registry_;
   FileSelection selection_;
   IngestOutcome outcome_;
-  Schema schema_;
+  InputOptions fixed_options_;  // With the schema of the upload.
   std::unique_ptr<IngestSession> session_;
 };
 
@@ -189,14 +212,24 @@ std::string describe_columns(const Schema& schema) {
 FileSelection select_files(InputOptions options, RegistryView* registry, const IngestRequest& request,
                            const FileReader& read_new_files) {
   FileSelection selection{.options = std::move(options)};
-  selection.listing = list_input(selection.options, /*allows_empty_input=*/registry != nullptr, request.listed_files);
-  for (InputFile& file : std::exchange(selection.listing.files, {}))
-    selection.files.emplace_back(std::move(file), selection.options.is_retraction);
+  const auto listed_inputs = request.listed_files.transform([](const std::vector<TrackedFile>& files) {
+    return std::vector(std::from_range, files | std::views::transform(&TrackedFile::input));
+  });
+  selection.listing = list_input(selection.options, /*allows_empty_input=*/registry != nullptr, listed_inputs);
+  std::vector<InputFile> inputs = std::exchange(selection.listing.files, {});
+  if (request.listed_files) {
+    selection.files = *request.listed_files;
+  } else {
+    for (InputFile& input : inputs) {
+      const TrackedFile& file = selection.files.emplace_back(std::move(input), selection.options.is_retraction);
+      if (!file.status && !file.input.canonical_path.empty()) throw FileChangedError(file.input.path);
+    }
+  }
   const size_t file_count = selection.files.size();
   if (registry == nullptr) {
     sample_files(selection.files);
   } else {
-    selection.skipped_entries =
+    selection.skipped_files =
         remove_stored_files(selection.files, *registry, selection.options, request.thread_count, read_new_files);
   }
   selection.skipped_file_count = file_count - selection.files.size();
@@ -205,12 +238,16 @@ FileSelection select_files(InputOptions options, RegistryView* registry, const I
 
 IngestOutcome ingest_files(ClusterClient& cluster, const IngestRequest& request,
                            const std::function<InputOptions()>& resolve_options) {
-  for (size_t attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
-    if (auto outcome = IngestAttempt(cluster, request).store_files(resolve_options())) return std::move(*outcome);
+  for (size_t attempt_count = 1; attempt_count <= kMaxAttemptCount; ++attempt_count) {
+    IngestAttempt attempt(cluster, request);
+    try {
+      if (auto outcome = attempt.store_files(resolve_options())) return std::move(*outcome);
+    } catch (const FileChangedError&) {
+      if (request.listed_files || !attempt.is_repeatable() || attempt_count == kMaxAttemptCount) throw;
+    }
   }
   throw_error(ErrorCode::kConflict,
-              "nothing is stored, because the files were rewritten or ingested by others during each of {} attempts; "
-              "repeat the ingest",
+              "nothing is stored, because others ingested the files during each of {} attempts; repeat the ingest",
               kMaxAttemptCount);
 }
 

@@ -13,7 +13,8 @@ struct IngestRequest {
   size_t thread_count = 1;
   bool skips_stored_files = false;
   std::optional<std::vector<std::string>> sort_key;
-  std::optional<std::vector<InputFile>> listed_files;  // If set, these replace the listing of the options' paths.
+  // If set, these replace the listing of the options' paths, and a change of one throws FileChangedError.
+  std::optional<std::vector<TrackedFile>> listed_files;
 };
 
 // Returns the names and types of the columns.
@@ -25,7 +26,7 @@ struct FileSelection {
   std::vector<TrackedFile> files;
   InputFiles listing;  // Has only the paths that are not read.
   size_t skipped_file_count = 0;
-  std::vector<RegistryEntry> skipped_entries;  // See remove_stored_files.
+  SkippedFiles skipped_files;
 };
 
 // Lists `options.paths`. With a `registry`, omits the files that it shows to have no new records.

@@ -4,8 +4,10 @@
 
 #include "base/failpoint.h"
 #include "catalog/digest_name.h"
-#include "cli/files/file_comparison.h"
 #include "cli/files/ingest_digests.h"
+#include "cli/files/retractions.h"
+#include "cli/files/stored_prefix.h"
+#include "cli/files/version_history.h"
 
 namespace tercet {
 namespace {
@@ -15,96 +17,26 @@ std::vector<TrackedFile> list_earlier_views(std::span<const TrackedFile> files) 
          std::ranges::to<std::vector>();
 }
 
-bool may_cancel_file(const FileRecords& records) { return records.count > 0 && records.negated_count == records.count; }
+// Exists for an ingest of several files that --skip-stored selected. Its version has their number as `record_count`,
+// and the first paths as `path`.
+RegistryKey make_selection_key(const std::string& ingest_id) { return hash_key_text("selection " + ingest_id); }
 
-void fetch_view_versions(std::span<const TrackedFile> files, RegistryView& registry) {
-  std::vector<RegistryKey> keys = {make_text_sizes_key()};
-  for (const TrackedFile& file : files) {
-    if (file.status) keys.push_back(file.make_path_key());
-    if (file.status && file.records.count > 0) keys.push_back(file.make_first_record_key());
-    if (may_cancel_file(file.records))
-      keys.push_back(make_successor_key(file.records.count, file.records.negated_checksum));
+// Fetches the retractions of `files` and of their predecessors, and sets `predecessor_retraction_ids`.
+void find_predecessor_retractions(std::span<TrackedFile> files, RegistryView& registry) {
+  for (const auto chunk : files | std::views::chunk(kMaxRegistryRequestSize)) {
+    std::vector<FileVersion> versions;
+    for (const TrackedFile& file : chunk) {
+      for (size_t count = 0; count <= file.records.added_column_count; ++count)
+        versions.push_back(file.get_records(count).make_version());
+      for (const auto& [version, is_undone] : list_predecessors(file, registry)) versions.push_back(version.value());
+    }
+    fetch_retractions(versions, registry);
   }
-  registry.fetch_entries(keys);
-  keys.clear();
-  for (const TrackedFile& file : files) {
-    if (registry.find_entry(file.make_first_record_key()) != nullptr) keys.append_range(file.list_sample_keys());
-  }
-  registry.fetch_entries(keys);
-}
-
-void fetch_versions(std::span<const TrackedFile> files, RegistryView& registry) {
-  evaluate_failpoint("ingest.before_version_lookup");
-  fetch_view_versions(files, registry);
-  if (const auto views = list_earlier_views(files); !views.empty()) fetch_view_versions(views, registry);
-}
-
-// Returns whether a longer file may be a second one, rather than what `version` has grown into.
-bool is_unchanged_at_own_path(const FileVersion& version) {
-  const std::optional<FileStatus> status = read_file_status(version.path);
-  return status && status->hash == version.status_hash && !version.is_appended;
-}
-
-// Returns the stored files from which `file` may have grown: the one at its path, and those that start as it does.
-std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const RegistryView& registry) {
-  std::vector<RegistryMatch> matches;
-  if (!file.input.table_directory.empty()) return matches;  // Such a file is immutable.
-  const auto add_matches = [&](const RegistryKey& key) {
-    const RegistryMatch* match = registry.find_entry(key);
-    // A version has a later schema only if this ingest's is outdated, which the leader notices.
-    if (match == nullptr || match->version.value().added_column_count > file.records.added_column_count) return false;
-    matches.push_back(*match);
-    const RegistryMatch* stored_match = registry.find_stored_entry(key);
-    if (stored_match != nullptr && stored_match != match) matches.push_back(*stored_match);
-    return true;
-  };
-  const auto add_similar_files = [&](const TrackedFile& view) {
-    if (add_matches(view.make_first_record_key())) std::ranges::for_each(view.list_sample_keys(), add_matches);
-  };
-  add_matches(file.make_path_key());
-  add_similar_files(file);
-  std::ranges::for_each(file.list_earlier_views(), add_similar_files);
-  return matches;
-}
-
-void fetch_retractions(std::span<const TrackedFile> files, RegistryView& registry) {
-  std::vector<RegistryKey> keys;
-  for (const TrackedFile& file : files) {
-    keys.push_back(make_retraction_key(file.records.count, file.records.checksum));
+  for (TrackedFile& file : files) {
+    file.predecessor_retraction_ids.clear();
     for (const auto& [version, is_undone] : list_predecessors(file, registry))
-      keys.push_back(make_retraction_key(version.value().record_count, version.value().checksum));
+      file.predecessor_retraction_ids.insert_range(list_retraction_ids(version.value(), registry));
   }
-  registry.fetch_entries(keys);
-}
-
-// Returns whether one file has cancelled all records of `version`. It is false without fetch_retractions.
-bool is_retracted(const FileVersion& version, const RegistryView& registry) {
-  return has_live_retraction(make_retraction_key(version.record_count, version.checksum), registry);
-}
-
-bool may_have_live_records(const RegistryMatch* match) {
-  return match != nullptr && (!match->is_undone || match->version.value().is_appended);
-}
-
-// Returns the ID of the ingest that cancelled an earlier version of `file`.
-std::optional<std::string> find_predecessor_retraction(const TrackedFile& file, const RegistryView& registry) {
-  for (const auto& [version, is_undone] : list_predecessors(file, registry)) {
-    const RegistryKey key = make_retraction_key(version.value().record_count, version.value().checksum);
-    if (has_live_retraction(key, registry)) return registry.find_entry(key)->version.value().ingest_id;
-  }
-  return std::nullopt;
-}
-
-// Returns whether `file` cancels the next version of a retracted file, and so continues no earlier retraction.
-bool cancels_successor(const TrackedFile& file, const RegistryView& registry) {
-  if (!may_cancel_file(file.records)) return false;
-  const RegistryMatch* successor =
-      registry.find_entry(make_successor_key(file.records.count, file.records.negated_checksum));
-  if (successor == nullptr || successor->is_undone) return false;
-  // A later retraction from this path may have cancelled some records of the successor.
-  const RegistryMatch* previous = registry.find_entry(file.make_path_key());
-  return !may_have_live_records(previous) ||
-         previous->version.value().ingest_id == successor->version.value().ingest_id;
 }
 
 bool has_same_records(const TrackedFile& file, const FileVersion& version) {
@@ -133,16 +65,33 @@ void check_first_rows_are_new(std::span<const TrackedFile* const> files, Registr
   }
 }
 
-// For a `file` that starts with no file of the registry. Returns an untracked file with which it starts.
-std::optional<RegistryMatch> check_unmatched_file(const TrackedFile& file, RegistryView& registry, bool includes_undone,
-                                                  const InputOptions& options, size_t thread_count) {
-  const RegistryMatch* match = registry.find_entry(file.make_path_key());
-  if (may_have_live_records(match) && !has_same_records(file, *match->version) &&
-      !is_retracted(*match->version, registry))
-    check_file_not_edited(file, *match->version, options, thread_count);
+// Returns the first records of `file` that one of `predecessors`, or an ingest from before the registry, has stored.
+std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<const RegistryMatch> predecessors,
+                                               RegistryView& registry, bool skips_stored_files,
+                                               const InputOptions& options, size_t thread_count) {
+  const std::vector<RegistryMatch> matches = list_stored_prefixes(file, predecessors, registry, options);
+  std::optional<StoredPrefix> prefix;
+  if (!matches.empty()) prefix = describe_stored_prefix(file, matches, registry, options);
+  // An edit can follow the rows of an earlier version.
+  const RegistryMatch* previous = find_path_version(file, registry);
+  if (may_have_live_records(previous) && previous->version->added_column_count <= file.records.added_column_count) {
+    const FileVersion& version = *previous->version;
+    const bool is_matched = std::ranges::contains(
+        matches, version.checksum, [](const RegistryMatch& match) { return match.version.value().checksum; });
+    if (!is_matched && !has_same_records(file, version) && !is_retracted(version, registry))
+      check_file_not_edited(file, version, options, thread_count);
+    // The user has declared it a new file, or it has none of the rows that followed `prefix`.
+    if (!is_matched && prefix && version.record_count > prefix->version.record_count &&
+        version.first_record_checksum == prefix->version.first_record_checksum && options.stores_rewritten_files)
+      return std::nullopt;
+  }
+  if (prefix) return prefix;
   const UntrackedFiles& untracked_files = registry.fetch_untracked_files();
   for (size_t count = 0; !untracked_files.empty() && count <= file.records.added_column_count; ++count) {
-    if (auto prefix = find_untracked_prefix(file.make_view(count), registry, includes_undone, options)) return prefix;
+    TrackedFile view = file.make_view(count);
+    if (auto version = find_untracked_prefix(view, registry, skips_stored_files, options))
+      return StoredPrefix{.version = std::move(*version)};
+    file.predecessor_retraction_ids = std::move(view.predecessor_retraction_ids);
   }
   return std::nullopt;
 }
@@ -170,17 +119,24 @@ void check_not_prefixes(std::span<const TrackedFile* const> files, const Tracked
   }
 }
 
-using FilesByStatus = std::map<uint64_t, TrackedFile>;  // By FileStatus::hash.
+using FilesByPath = std::map<std::string, TrackedFile>;  // By canonical path.
 
 // Requires that `file` is not the start of a stored file. Unless that is among `unchanged_files`, its samples decide.
-void check_not_partial_copy(const TrackedFile& file, const RegistryView& registry, const FilesByStatus& unchanged_files,
+void check_not_partial_copy(const TrackedFile& file, const RegistryView& registry, const FilesByPath& unchanged_files,
                             const InputOptions& options) {
-  for (const RegistryMatch& match : list_predecessors(file, registry)) {
+  const std::vector<RegistryMatch> predecessors = list_predecessors(file, registry);
+  const auto find_unchanged_file = [&](const FileVersion& version) -> const TrackedFile* {
+    const auto entry = unchanged_files.find(version.path);
+    const bool is_found = entry != unchanged_files.end() && entry->second.status.value().size >= version.size &&
+                          hash_file_sample(version.path, version.size) == version.sample_hash;
+    return is_found ? &entry->second : nullptr;
+  };
+  for (const RegistryMatch& match : predecessors | std::views::reverse) {
     const FileVersion& version = match.version.value();
-    if (!may_be_start_of(file, version)) continue;
-    if (!unchanged_files.contains(version.status_hash))
-      refuse_partial_copy(file, "a file of " + describe_ingests(version));
-    TrackedFile stored_file = unchanged_files.at(version.status_hash);
+    if (is_copy_version(version) || !may_be_start_of(file, version)) continue;
+    const TrackedFile* unchanged_file = find_unchanged_file(version);
+    if (unchanged_file == nullptr) refuse_partial_copy(file, "a file of " + describe_ingests(version));
+    TrackedFile stored_file = *unchanged_file;
     const TrackedFile view = file.make_view(version.added_column_count);
     stored_file.records = {.added_column_count = version.added_column_count,
                            .word_count = view.records.word_count,
@@ -192,29 +148,33 @@ void check_not_partial_copy(const TrackedFile& file, const RegistryView& registr
 
 // Sets `stored_record_count` and `stored_checksum` of `files`, none of which has the same records as a stored file.
 void find_stored_records(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options,
-                         size_t thread_count) {
-  std::map<uint64_t, std::vector<const TrackedFile*>> unstored_files;  // By the first record's checksum.
+                         size_t thread_count, std::set<std::string>& notes) {
+  // Both by the first record's checksum. Of two grown copies of one file, the longer continues the shorter.
+  std::map<uint64_t, std::vector<const TrackedFile*>> unstored_files;
+  std::map<uint64_t, std::vector<RegistryMatch>> grown_versions;
   std::vector<const TrackedFile*> new_files;
-  // Of two grown copies of one file, the longer continues the shorter.
   for (TrackedFile* file : sort_by_record_count(files)) {
     if (cancels_successor(*file, registry)) continue;
-    std::vector<const TrackedFile*>& shorter_files = unstored_files[file->records.first_checksum];
-    check_not_prefixes(shorter_files, *file, options);
-    std::optional<RegistryMatch> prefix = find_stored_prefix(*file, list_predecessors(*file, registry), options);
-    if (!prefix) prefix = check_unmatched_file(*file, registry, /*includes_undone=*/true, options, thread_count);
+    const uint64_t first_checksum = file->records.first_checksum;
+    check_not_prefixes(unstored_files[first_checksum], *file, options);
+    std::vector<RegistryMatch> predecessors = list_predecessors(*file, registry);
+    if (grown_versions.contains(first_checksum)) predecessors.append_range(grown_versions.at(first_checksum));
+    const std::optional<StoredPrefix> prefix =
+        find_stored_prefix(*file, predecessors, registry, /*skips_stored_files=*/true, options, thread_count);
     if (!prefix) {
-      shorter_files.push_back(file);
+      unstored_files[first_checksum].push_back(file);
       new_files.push_back(file);
       continue;
     }
-    if (is_unchanged_at_own_path(prefix->version.value()))
-      refuse_longer_file(*file, *prefix->version, prefix->version->path);
-    file->stored_record_count = prefix->version->record_count;
-    file->stored_checksum = prefix->version->checksum;
-    file->stored_added_column_count = prefix->version->added_column_count;
-    const FileVersion version = file->make_version("");
-    for (const RegistryKey& key : {file->make_first_record_key(), make_sample_key(version)})
-      registry.assume_entry({key, version});
+    check_prefix_can_be_omitted(*file, *prefix);
+    const FileVersion& version = prefix->version;
+    file->stored_record_count = version.record_count;
+    file->stored_checksum = version.checksum;
+    file->stored_added_column_count = version.added_column_count;
+    grown_versions[first_checksum].push_back({.version = file->make_version("")});
+    if (!version.path.empty() && version.path != file->input.canonical_path)
+      notes.insert(format_text("the first {} records of {} are omitted, since they were stored from {}",
+                               version.record_count, file->input.path, version.path));
   }
   check_first_rows_are_new(new_files, registry);
 }
@@ -224,9 +184,8 @@ bool is_content_stored(const TrackedFile& file, const RegistryView& registry) {
   // A table that has appended the rows of one of its files again has them twice.
   const InputFile& input = file.input;
   const RegistryMatch* match = registry.find_entry(file.make_first_record_key());
-  return input.table_directory.empty() || input.may_be_rewritten ||
-         registry.find_entry(file.make_path_key()) != nullptr || match == nullptr ||
-         !match->version.value().path.starts_with(input.table_directory + '/');
+  return input.table_directory.empty() || input.may_be_rewritten || find_path_version(file, registry) != nullptr ||
+         match == nullptr || !match->version.value().path.starts_with(input.table_directory + '/');
 }
 
 // Returns whether `version` may be what `file` has grown into since it was read.
@@ -293,31 +252,30 @@ void check_registry_covers(const TrackedFile& file, const RegistryView& registry
               file.input.path);
 }
 
-// Appends the entries of the stored `file` that `registry` lacks.
-void add_missing_entries(const TrackedFile& file, const std::string& ingest_id, RegistryView& registry,
-                         std::map<RegistryKey, RegistryEntry>& entries) {
-  for (RegistryEntry& entry : file.make_entries(ingest_id)) {
-    const RegistryMatch* match = registry.find_entry(entry.key);
-    if (match != nullptr && !match->version) continue;
-    // A version with the same first record may be a longer one of this file.
-    if (match != nullptr && match->version->first_record_checksum == file.records.first_checksum) {
-      entry.version = match->version;
-      // Once a file has a copy, either can grow while the other stays unchanged.
-      const std::string path = std::exchange(entry.version->path, "");
-      if (path.empty() || path == file.input.canonical_path || entry.version->checksum != file.records.checksum ||
-          !file.input.table_directory.empty())
-        continue;
-    }
-    registry.assume_entry(entry);
-    entries[entry.key] = entry;
+// Returns the entries of the stored `files` that `registry` lacks, and a note for each that is at a new path.
+SkippedFiles describe_skipped_files(std::span<const TrackedFile> files, RegistryView& registry) {
+  const std::map<size_t, IngestedFile> originals = registry.fetch_ingested_files(
+      std::vector(std::from_range, files | std::views::transform(&TrackedFile::make_digest)));
+  RegistryUpdate update(registry);
+  SkippedFiles skipped;
+  for (const auto& [index, file] : std::views::enumerate(files)) {
+    const auto original = originals.find(index);
+    const FileVersion version{.ingest_id = original == originals.end() ? "" : original->second.ingest_id};
+    update.add_skipped_file(file, version.ingest_id);
+    const RegistryMatch* previous = find_path_version(file, registry);
+    if (file.records.count == 0 || (previous != nullptr && has_same_records(file, previous->version.value()))) continue;
+    skipped.notes.insert(format_text(
+        "{} is skipped, since {} stored the same {} records; if they were removed since, or if it is another file, {}",
+        file.input.path, describe_ingests(version), file.records.count, kWholeFileRemedy));
   }
+  skipped.entries = update.take_entries();
+  return skipped;
 }
 
 }  // namespace
 
-std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, RegistryView& registry,
-                                               const InputOptions& options, size_t thread_count,
-                                               const FileReader& read_new_files) {
+SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& registry, InputOptions options,
+                                 size_t thread_count, const FileReader& read_new_files) {
   for (const TrackedFile& file : files) {
     check_input(file.status.has_value(), "--skip-stored cannot read {} twice; write it to a file, and ingest that",
                 file.input.path == "-" ? "stdin" : file.input.path);
@@ -326,9 +284,9 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
   const auto is_unchanged = [&](const TrackedFile& file) {
     return registry.find_entry(file.make_status_key()) != nullptr;
   };
-  FilesByStatus unchanged_files;
+  FilesByPath unchanged_files;
   const auto unchanged = std::ranges::stable_partition(files, std::not_fn(is_unchanged));
-  for (TrackedFile& file : unchanged) unchanged_files.emplace(auto(file.status.value().hash), std::move(file));
+  for (TrackedFile& file : unchanged) unchanged_files.emplace(auto(file.input.canonical_path), std::move(file));
   files.erase(unchanged.begin(), unchanged.end());
   if (files.empty()) return {};
 
@@ -340,50 +298,52 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
   } else {
     reader.read_new_records(thread_count, [&](Block& block) { return reader.compute_checksums(block); });
   }
-  fetch_content_entries(files, registry);
+  options = reader.fix_schema(std::move(options));
+  // In this order, a file that another ingest stores meanwhile cannot appear to have grown from its own version.
   fetch_versions(files, registry);
+  fetch_content_entries(files, registry);
   select_stored_views(files, registry);
   const std::map<RegistryKey, std::string> untracked_ingest_ids = find_untracked_ingests(files, registry);
-  // This precedes the entries that the loop assumes.
-  std::vector<bool> are_stored;
-  are_stored.reserve(files.size());
-  for (const TrackedFile& file : files)
-    are_stored.push_back(file.records.count == 0 || is_content_stored(file, registry));
 
-  std::map<RegistryKey, RegistryEntry> entries;
   std::map<RegistryKey, size_t> first_indexes;  // In `new_files`, by content.
   std::vector<TrackedFile> new_files;
-  for (const auto& [file, is_stored] : std::views::zip(files, are_stored)) {
+  std::vector<TrackedFile> stored_files;
+  for (TrackedFile& file : files) {
     const RegistryKey key = file.make_content_key();
-    if (is_stored) {
-      unchanged_files.emplace(file.status.value().hash, file);
-      add_missing_entries(file, "", registry, entries);
-    } else if (untracked_ingest_ids.contains(key)) {
-      add_missing_entries(file, untracked_ingest_ids.at(key), registry, entries);
+    if (file.records.count == 0 || is_content_stored(file, registry) || untracked_ingest_ids.contains(key)) {
+      unchanged_files.emplace(file.input.canonical_path, file);
+      stored_files.push_back(std::move(file));
     } else if (const auto [first, is_new] = first_indexes.try_emplace(key, new_files.size());
                is_new || are_parts_of_one_table(file.input, new_files[first->second].input)) {
       check_registry_covers(file, registry);
-      new_files.push_back(file);
+      new_files.push_back(std::move(file));
     } else {
-      new_files[first->second].copies.push_back(file);
+      new_files[first->second].copies.push_back(std::move(file));
     }
   }
+  SkippedFiles skipped = describe_skipped_files(stored_files, registry);
   files = std::move(new_files);
   std::erase_if(files, [&](const TrackedFile& file) {
     return std::ranges::any_of(list_predecessors(file, registry),
                                [&](const RegistryMatch& match) { return is_overtaken(file, match.version.value()); });
   });
-  for (const TrackedFile& file : files) check_not_partial_copy(file, registry, unchanged_files, options);
-  find_stored_records(files, registry, options, thread_count);
-  return entries | std::views::values | std::ranges::to<std::vector>();
+  for (const TrackedFile& file : files) {
+    check_not_partial_copy(file, registry, unchanged_files, options);
+    for (const TrackedFile& copy : file.copies)
+      skipped.notes.insert(format_text("{} is skipped, since it has the same {} records as {}", copy.input.path,
+                                       copy.records.count, file.input.path));
+  }
+  find_predecessor_retractions(files, registry);
+  find_stored_records(files, registry, options, thread_count, skipped.notes);
+  return skipped;
 }
 
-void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& registry, const InputOptions& options,
+void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options,
                            size_t thread_count) {
   fetch_versions(files, registry);
-  fetch_retractions(files, registry);
+  find_predecessor_retractions(files, registry);
   std::vector<const TrackedFile*> new_files;
-  for (const TrackedFile& file : files) {
+  for (TrackedFile& file : files) {
     if (!file.status || file.records.count == 0 || cancels_successor(file, registry)) continue;
     std::vector<RegistryMatch> predecessors = list_predecessors(file, registry);
     for (const auto& [version, is_undone] : predecessors) {
@@ -395,77 +355,82 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
     // A file that has not grown is left to the leader, which refuses it if a remembered ingest has its records.
     std::erase_if(predecessors, [&](const RegistryMatch& match) {
       const FileVersion& version = match.version.value();
-      if (version.record_count == 1 && is_unchanged_at_own_path(version)) return true;  // Two files can start alike.
-      if (is_retracted(version, registry)) return true;
       const bool has_same_length = version.record_count == file.records.count && version.size == file.status->size;
-      return !version.is_appended && (match.is_undone || has_same_length || has_same_records(file, version));
+      return (!version.is_appended || is_copy_version(version)) && (has_same_length || has_same_records(file, version));
     });
-    std::optional<RegistryMatch> prefix = find_stored_prefix(file, std::move(predecessors), options);
-    if (!prefix) prefix = check_unmatched_file(file, registry, /*includes_undone=*/false, options, thread_count);
-    if (prefix) {
-      if (is_unchanged_at_own_path(prefix->version.value()))
-        refuse_longer_file(file, *prefix->version, prefix->version->path);
-      throw_error(ErrorCode::kInvalidInput,
-                  "{} has grown: its first {} records were stored by {}, so nothing is stored; pass --skip-stored to "
-                  "store only the new records, or if {}, ingest it alone with a new --batch-id",
-                  file.input.path, prefix->version->record_count, describe_ingests(*prefix->version),
-                  file.is_retraction() ? "those retractions were undone or their records were stored again"
-                                       : "all those batches were undone or retracted");
+    const std::optional<StoredPrefix> prefix =
+        find_stored_prefix(file, predecessors, registry, /*skips_stored_files=*/false, options, thread_count);
+    // Two files can start with the same row.
+    if (!prefix || prefix->is_removed() || (prefix->version.record_count == 1 && prefix->may_be_of_other_file)) {
+      new_files.push_back(&file);
+      continue;
     }
-    new_files.push_back(&file);
+    check_prefix_can_be_omitted(file, *prefix);
+    throw_error(ErrorCode::kInvalidInput,
+                "{} has grown: its first {} records were stored by {}, so nothing is stored; if {}, ingest it alone "
+                "with a new --batch-id, which stores all its records, and otherwise pass --skip-stored, which stores "
+                "only the last {}",
+                file.input.path, prefix->version.record_count, describe_ingests(prefix->version),
+                file.is_retraction() ? "those retractions were undone or their records were stored again"
+                                     : "all those batches were undone or retracted",
+                file.records.count - prefix->version.record_count);
   }
   check_first_rows_are_new(new_files, registry);
 }
 
-void mark_grown_files(std::span<TrackedFile> files, RegistryView& registry) {
-  fetch_versions(files, registry);
-  fetch_retractions(files, registry);
-  for (TrackedFile& file : files) {
-    file.may_have_grown = std::ranges::any_of(list_predecessors(file, registry), [&](const RegistryMatch& match) {
-      const FileVersion& version = match.version.value();
-      return version.first_record_checksum == file.get_records(version.added_column_count).first_checksum &&
-             !is_unchanged_at_own_path(version) && !is_retracted(version, registry) &&
-             (version.is_appended || (!match.is_undone && version.record_count < file.records.count));
-    });
+void fetch_latest_versions(std::span<TrackedFile> files, RegistryView& registry) {
+  fetch_versions(files, registry, /*includes_history=*/false);
+  find_predecessor_retractions(files, registry);
+}
+
+void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,
+                          const std::string& replaced_id) {
+  const RegistryKey key = make_selection_key(replaced_id);
+  registry.fetch_entries({&key, 1});
+  if (const RegistryMatch* selection = registry.find_entry(key)) {
+    const FileVersion& version = selection->version.value();
+    check_input(files.size() >= version.record_count,
+                "--replace would remove all {0} files of batch \"{1}\" ({2}), but the input has {3}, so nothing is "
+                "stored; name all of them, or ingest the earlier version of a corrected file with --retract, and then "
+                "the new one without --replace; `tercet dataset undo {4} {1}` removes them all",
+                version.record_count, replaced_id, version.path, files.size(), dataset);
+  }
+  for (const TrackedFile& file : files) {
+    const RegistryMatch* previous = find_path_version(file, registry);
+    if (previous == nullptr) continue;
+    const FileVersion& version = previous->version.value();
+    check_input(!version.is_appended || is_copy_version(version) || is_retracted(version, registry),
+                "{} was stored in parts by {}, and --replace removes only one batch, so nothing is stored; ingest its "
+                "earlier version from another path with --retract, and then the new one without --replace",
+                file.input.path, describe_ingests(version));
   }
 }
 
 std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const RegistryView& registry,
-                                            const std::string& ingest_id) {
-  std::vector<RegistryEntry> entries;
-  std::map<RegistryKey, FileVersion> latest_versions;  // By first record.
+                                            const std::string& ingest_id, bool is_selection) {
+  RegistryUpdate update(registry);
+  update.add_entries(list_retraction_entries(files, registry, ingest_id));
   std::set<uint32_t> text_sizes;
   for (const TrackedFile* file : sort_by_record_count(files)) {
-    const FileRecords& records = file->records;
-    if (may_cancel_file(records))
-      entries.push_back(
-          {make_retraction_key(records.count, records.negated_checksum), FileVersion{.ingest_id = ingest_id}});
-    if (const RegistryKey key = make_retraction_key(records.count, records.checksum);
-        has_live_retraction(key, registry))
-      entries.push_back({.key = key});
-    entries.append_range(file->make_entries(ingest_id));
-    if (!file->status || records.count == 0) continue;
-    const auto [key, version] = entries.back();
-    if (const auto retraction_id = find_predecessor_retraction(*file, registry);
-        retraction_id && !version.value().is_appended)
-      entries.push_back(
-          {make_successor_key(records.count, records.checksum), FileVersion{.ingest_id = *retraction_id}});
-    if (const RegistryMatch* match = registry.find_stored_entry(key))
-      latest_versions.try_emplace(key, match->version.value());
-    FileVersion replaced = std::exchange(latest_versions[key], version.value());
-    if (replaced.record_count > 0 && replaced.checksum != file->stored_checksum &&
-        replaced.checksum != version->checksum)
-      entries.push_back({make_sample_key(replaced), std::move(replaced)});
+    update.add_stored_file(*file, ingest_id);
     const std::string& text = file->unterminated_text;
     if (text.empty()) continue;
-    entries.push_back({file->make_text_key(text), version});
+    update.add_entries({{file->make_text_key(text), file->make_version(ingest_id)}});
     text_sizes.insert(text.size());
   }
-  if (text_sizes.empty()) return entries;
-  if (const RegistryMatch* match = registry.find_entry(make_text_sizes_key()))
-    text_sizes.insert_range(match->version.value().record_samples);
-  entries.push_back({make_text_sizes_key(), FileVersion{.record_samples = {text_sizes.begin(), text_sizes.end()}}});
-  return entries;
+  if (!text_sizes.empty()) {
+    if (const RegistryMatch* match = registry.find_entry(make_text_sizes_key()))
+      text_sizes.insert_range(match->version.value().record_samples);
+    update.add_entries(
+        {{make_text_sizes_key(), FileVersion{.record_samples = {text_sizes.begin(), text_sizes.end()}}}});
+  }
+  if (is_selection && files.size() > 1) {
+    const std::string paths =
+        format_text("{:.200}, {:.200}{}", files[0].input.path, files[1].input.path, files.size() > 2 ? ", ..." : "");
+    update.add_entries({{make_selection_key(ingest_id),
+                         FileVersion{.record_count = files.size(), .path = paths.substr(0, kMaxRegistryPathBytes)}}});
+  }
+  return update.take_entries();
 }
 
 }  // namespace tercet

@@ -10,21 +10,30 @@ namespace tercet {
 // Calls read_new_records of its argument.
 using FileReader = std::function<void(DigestingReader&)>;
 
+struct SkippedFiles {
+  std::vector<RegistryEntry> entries;  // These spare later calls from reading the files.
+  std::set<std::string> notes;         // On the records that are omitted because another path had them.
+};
+
 // Removes the `files` without new records, and sets `records` and `stored_record_count` of the others. Reads only the
-// files whose status the registry does not know. Returns the entries that spare later calls from reading the removed
-// ones. `read_new_files`, if set, makes the first read of the files if all have unknown paths.
-std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, RegistryView& registry,
-                                               const InputOptions& options, size_t thread_count,
-                                               const FileReader& read_new_files);
+// files whose status the registry does not know. `read_new_files`, if set, makes the first read of the files if all
+// have unknown paths.
+SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& registry, InputOptions options,
+                                 size_t thread_count, const FileReader& read_new_files);
 
 // Requires that none of `files`, whose `records` are set, has grown from a file whose records the dataset has.
-void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& registry, const InputOptions& options,
+void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options,
                            size_t thread_count);
-// Sets `may_have_grown` instead, for an ingest that stores the whole files anyway.
-void mark_grown_files(std::span<TrackedFile> files, RegistryView& registry);
+// Only fetches what list_new_entries needs, for an ingest that stores the whole files anyway.
+void fetch_latest_versions(std::span<TrackedFile> files, RegistryView& registry);
+// Requires that replacing the ingest `replaced_id` by `files` neither removes other files nor stores rows twice. It
+// follows one of the two functions above.
+void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,
+                          const std::string& replaced_id);
 
 // Returns the entries for the ingest of `files`, which one of the functions above has compared with `registry`.
+// `is_selection` says that remove_stored_files, and not the user, chose them.
 std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const RegistryView& registry,
-                                            const std::string& ingest_id);
+                                            const std::string& ingest_id, bool is_selection);
 
 }  // namespace tercet

@@ -1,6 +1,8 @@
 #include "cli/files/tracked_file.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/hash.h"
 #include "catalog/digest_name.h"
@@ -19,14 +21,21 @@ std::string shorten_path(const std::string& path) {
   return std::string(kEllipsis) + path.substr(path.size() - kMaxNameSize + kEllipsis.size());
 }
 
-// The texts of the keys are part of the stored format.
-RegistryKey hash_key_text(const std::string& text) {
-  return {hash_bytes(view_bytes(text), 0), hash_bytes(view_bytes(text), 1)};
-}
-
-Duration convert_to_duration(const timespec& time) {
+Duration convert_to_duration(const statx_timestamp& time) {
   return std::chrono::seconds(time.tv_sec) +
          std::chrono::duration_cast<Duration>(std::chrono::nanoseconds(time.tv_nsec));
+}
+
+std::optional<struct statx> read_inode(const std::string& path) {
+  struct statx inode{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &inode) != 0) return std::nullopt;
+  return inode;
+}
+
+// A file system reuses the numbers of deleted inodes.
+uint64_t hash_inode(const struct statx& inode) {
+  const statx_timestamp time = (inode.stx_mask & STATX_BTIME) != 0 ? inode.stx_btime : statx_timestamp();
+  return hash_bytes(view_bytes(std::array<int64_t, 3>{static_cast<int64_t>(inode.stx_ino), time.tv_sec, time.tv_nsec}));
 }
 
 // Returns whether the first `size` bytes end as a line, a JSON value or a Parquet file does.
@@ -52,7 +61,6 @@ RegistryKey hash_samples(uint64_t first_checksum, std::span<const uint32_t> samp
 FileStatus make_object_status(const ObjectInfo& object) {
   return {.size = object.size,
           .modification_time = object.modification_unix_ms,
-          .change_time = object.modification_unix_ms,
           .hash = hash_bytes(view_bytes(object.etag), object.size),
           .is_settled = true};
 }
@@ -61,21 +69,35 @@ FileStatus make_object_status(const ObjectInfo& object) {
 
 std::optional<FileStatus> read_file_status(const std::string& path) {
   if (is_object_url(path)) return find_input_object(path).transform(make_object_status);
-  struct stat status{};
-  if (::stat(path.c_str(), &status) != 0) return std::nullopt;
-  const std::array<int64_t, 6> fields = {static_cast<int64_t>(status.st_ino),
-                                         status.st_size,
-                                         status.st_mtim.tv_sec,
-                                         status.st_mtim.tv_nsec,
-                                         status.st_ctim.tv_sec,
-                                         status.st_ctim.tv_nsec};
+  const std::optional<struct statx> inode = read_inode(path);
+  if (!inode) return std::nullopt;
+  const std::array<int64_t, 6> fields = {static_cast<int64_t>(inode->stx_ino),
+                                         static_cast<int64_t>(inode->stx_size),
+                                         inode->stx_mtime.tv_sec,
+                                         inode->stx_mtime.tv_nsec,
+                                         inode->stx_ctime.tv_sec,
+                                         inode->stx_ctime.tv_nsec};
   // File times advance once per kernel tick, and on some file systems once per second or two.
-  const Duration resolution = status.st_ctim.tv_nsec == 0 ? 2000ms : 20ms;
-  return FileStatus{.size = static_cast<uint64_t>(status.st_size),
-                    .modification_time = convert_to_duration(status.st_mtim).count(),
-                    .change_time = convert_to_duration(status.st_ctim).count(),
-                    .hash = hash_bytes(view_bytes(fields)),
-                    .is_settled = convert_to_duration(status.st_ctim) + resolution < Duration(get_unix_milliseconds())};
+  const Duration resolution = inode->stx_ctime.tv_nsec == 0 ? 2000ms : 20ms;
+  return FileStatus{
+      .size = inode->stx_size,
+      .modification_time = convert_to_duration(inode->stx_mtime).count(),
+      .inode_hash = hash_inode(*inode),
+      .hash = hash_bytes(view_bytes(fields)),
+      .is_settled = convert_to_duration(inode->stx_ctime) + resolution < Duration(get_unix_milliseconds())};
+}
+
+uint64_t get_host_hash() {
+  static const uint64_t kHash = [] {
+    std::array<char, 256> host_name{};
+    ::gethostname(host_name.data(), host_name.size());
+    return hash_bytes(view_bytes(host_name));
+  }();
+  return kHash;
+}
+
+uint64_t hash_parent_inode(const std::string& path) {
+  return read_inode(Path(path).parent_path()).transform(hash_inode).value_or(0);
 }
 
 uint64_t hash_file_sample(const std::string& path, uint64_t size) {
@@ -89,22 +111,6 @@ uint64_t hash_file_sample(const std::string& path, uint64_t size) {
 }
 
 RegistryKey make_text_sizes_key() { return hash_key_text("text sizes"); }
-
-RegistryKey make_sample_key(const FileVersion& version) {
-  const uint64_t complete_count = version.record_count - (version.is_last_record_complete ? 0 : 1);
-  const size_t sample_count = std::bit_width(std::max<uint64_t>(complete_count, 1) - 1);
-  const std::span samples(version.record_samples);
-  return hash_samples(version.first_record_checksum,
-                      samples.first(std::min({sample_count, samples.size(), kMaxKeySampleCount})));
-}
-
-RegistryKey make_retraction_key(uint64_t record_count, uint64_t checksum) {
-  return hash_key_text(format_text("retraction {} {}", record_count, checksum));
-}
-
-RegistryKey make_successor_key(uint64_t record_count, uint64_t checksum) {
-  return hash_key_text(format_text("successor {} {}", record_count, checksum));
-}
 
 RegistryKey make_device_names_key() { return hash_key_text("device names"); }
 
@@ -159,37 +165,31 @@ std::vector<TrackedFile> TrackedFile::list_earlier_views() const {
   return views;
 }
 
-FileVersion TrackedFile::make_version(const std::string& ingest_id) const {
-  return {.added_column_count = records.added_column_count,
-          .record_count = records.count,
-          .checksum = records.checksum,
-          .first_record_checksum = records.first_checksum,
-          .last_record_checksum = records.last_checksum,
-          .record_samples = records.samples,
-          .size = status.value().size,
-          .sample_hash = sample_hash,
-          .status_hash = status.value().hash,
-          .ingest_id = ingest_id,
-          .is_size_exact = is_size_exact,
-          .is_last_record_complete = is_last_record_complete(),
-          .is_appended = stored_record_count > 0 || may_have_grown};
+FileVersion FileRecords::make_version() const {
+  return {.added_column_count = added_column_count,
+          .record_count = count,
+          .checksum = checksum,
+          .first_record_checksum = first_checksum,
+          .last_record_checksum = last_checksum,
+          .record_samples = samples};
 }
 
-std::vector<RegistryEntry> TrackedFile::make_entries(const std::string& ingest_id) const {
-  std::vector<RegistryEntry> entries;
-  for (TrackedFile copy : copies) {
-    copy.stored_record_count = stored_record_count;
-    entries.append_range(copy.make_entries(ingest_id));
-  }
-  if (status && status->is_settled) entries.push_back({.key = make_status_key()});
-  if (records.count == 0) return entries;
-  entries.push_back({.key = make_content_key()});
-  if (!status) return entries;
-  FileVersion version = make_version(ingest_id);
-  entries.emplace_back(make_path_key(), version).version->scattered_checksums = scattered_checksums;
-  if (copies.empty() && input.canonical_path.size() <= kMaxRegistryPathBytes) version.path = input.canonical_path;
-  entries.push_back({make_first_record_key(), std::move(version)});
-  return entries;
+FileVersion TrackedFile::make_version(const std::string& ingest_id) const {
+  FileVersion version = records.make_version();
+  version.size = status.value().size;
+  version.sample_hash = sample_hash;
+  version.status_hash = status.value().hash;
+  if (input.canonical_path.size() <= kMaxRegistryPathBytes) version.path = input.canonical_path;
+  version.ingest_id = ingest_id;
+  version.is_size_exact = is_size_exact;
+  version.is_last_record_complete = is_last_record_complete();
+  version.is_appended = stored_record_count > 0;
+  version.omitted_record_count = stored_record_count;
+  if (is_object_url(input.canonical_path)) return version;
+  version.host_hash = get_host_hash();
+  version.inode_hash = status.value().inode_hash;
+  version.directory_hash = hash_parent_inode(input.canonical_path);
+  return version;
 }
 
 InputFileDigest TrackedFile::make_digest() const {
@@ -200,15 +200,34 @@ InputFileDigest TrackedFile::make_digest() const {
 }
 
 bool TrackedFile::has_changed() const {
-  return read_file_status(input.canonical_path).value_or(FileStatus()).hash != status.value().hash;
+  const auto has_other_status = [&](const std::string& path) {
+    return read_file_status(path).value_or(FileStatus()).hash != status.value().hash;
+  };
+  return has_other_status(input.canonical_path) || (input.path != input.canonical_path && has_other_status(input.path));
+}
+
+void TrackedFile::check_same_version() const {
+  if (!status || !has_changed()) return;
+  const auto has_grown = [&](const std::string& path) {
+    const std::optional<FileStatus> current = read_file_status(path);
+    return current && current->inode_hash == status->inode_hash && current->size > status->size;
+  };
+  if (!may_grow || !has_grown(input.canonical_path) || !has_grown(input.path) ||
+      hash_file_sample(input.path, status->size) != sample_hash)
+    throw FileChangedError(input.path);
 }
 
 void sample_files(std::span<TrackedFile> files) {
   const auto sample_file = [&](size_t index) {
     TrackedFile& file = files[index];
     if (!file.status) return;
-    file.sample_hash = hash_file_sample(file.input.path, file.status->size);
-    file.has_terminator = has_terminator_before(file.input.path, file.status->size);
+    try {
+      file.sample_hash = hash_file_sample(file.input.path, file.status->size);
+      file.has_terminator = has_terminator_before(file.input.path, file.status->size);
+    } catch (const Error&) {
+      if (file.has_changed()) throw FileChangedError(file.input.path);
+      throw;
+    }
   };
   if (std::ranges::any_of(files, [](const TrackedFile& file) { return is_object_url(file.input.path); }))
     return run_object_requests(files.size(), sample_file);
@@ -218,7 +237,9 @@ void sample_files(std::span<TrackedFile> files) {
 std::vector<TrackedFile*> sort_by_record_count(std::span<TrackedFile> files) {
   std::vector<TrackedFile*> sorted_files;
   for (TrackedFile& file : files) sorted_files.push_back(&file);
-  std::ranges::stable_sort(sorted_files, {}, [](const TrackedFile* file) { return file->records.count; });
+  std::ranges::stable_sort(sorted_files, {}, [](const TrackedFile* file) {
+    return std::pair(file->records.count, file->status.value_or(FileStatus()).size);
+  });
   return sorted_files;
 }
 

@@ -1,6 +1,7 @@
 // What identifies an input file in its dataset's file registry.
 #pragma once
 
+#include "base/error.h"
 #include "catalog/ingest_provenance.h"
 #include "formats/input/input_files.h"
 
@@ -20,33 +21,39 @@ struct FileRecords {
   uint64_t first_checksum = 0;
   uint64_t last_checksum = 0;
   std::vector<uint32_t> samples;  // See EndRecords::samples.
-  // Of the records with the opposite signs. Only a file that may cancel another has them for all its records.
+  // Of the records with the opposite signs. Both are 0 unless the file may cancel another.
   uint64_t negated_count = 0;
   uint64_t negated_checksum = 0;
+
+  bool may_cancel_file() const { return negated_count > 0; }
+  FileVersion make_version() const;  // Has only the fields that depend on the records.
   bool operator==(const FileRecords&) const = default;
 };
 
 struct FileStatus {
   uint64_t size = 0;
   int64_t modification_time = 0;  // Unix milliseconds.
-  int64_t change_time = 0;        // Likewise, of the content or the inode.
+  uint64_t inode_hash = 0;        // See FileVersion.
   uint64_t hash = 0;              // Of the inode, size and times.
   bool is_settled = false;        // The times are old enough for any later write to change them.
 };
 
+// A file was replaced or rewritten while an ingest read it, so the ingest can only start again.
+class FileChangedError : public Error {
+ public:
+  explicit FileChangedError(const std::string& path)
+      : Error(ErrorCode::kConflict, path + " changed while it was read, so nothing is stored; repeat the ingest") {}
+};
+
 std::optional<FileStatus> read_file_status(const std::string& path);
+// See FileVersion for these two.
+uint64_t get_host_hash();
+uint64_t hash_parent_inode(const std::string& path);
 // Hashes the start and the end of the first `size` bytes of a file. Returns 0 if it has fewer.
 uint64_t hash_file_sample(const std::string& path, uint64_t size);
 
 // The `record_samples` of this key's version are the sizes of the texts of all TrackedFile::make_text_key.
 RegistryKey make_text_sizes_key();
-// Has `version` once another file with the same first record is stored.
-RegistryKey make_sample_key(const FileVersion& version);
-// Has a version with the ID of the ingest that cancelled these records, unless they were stored again since.
-RegistryKey make_retraction_key(uint64_t record_count, uint64_t checksum);
-// Exists if these records were stored in full, as the next version of a retracted file. Its version has the ID of that
-// retraction.
-RegistryKey make_successor_key(uint64_t record_count, uint64_t checksum);
 // Each ingest that compares device names with its dataset's writes this key, and has it in its guard.
 RegistryKey make_device_names_key();
 
@@ -60,7 +67,7 @@ struct TrackedFile {
   // These two have the last version that was stored from this path, and with this first record.
   RegistryKey make_path_key() const;
   RegistryKey make_first_record_key() const;
-  // Returns the keys of the other versions with which the file may start; see make_sample_key.
+  // Returns the keys of the other versions with which the file may start, as release 0.4.0 stored them.
   std::vector<RegistryKey> list_sample_keys() const;
   // Has the version of a file that consisted of `text`, and whose only record may have been incomplete.
   RegistryKey make_text_key(std::string_view text) const;
@@ -75,10 +82,11 @@ struct TrackedFile {
   std::vector<TrackedFile> list_earlier_views() const;
 
   FileVersion make_version(const std::string& ingest_id) const;
-  // Returns the entries that say that `records` are stored. That of the first record is the last.
-  std::vector<RegistryEntry> make_entries(const std::string& ingest_id) const;
   InputFileDigest make_digest() const;
-  bool has_changed() const;  // Since `status` was read.
+  // Since `status` was read. This includes a symbolic link in `input.path` that leads to another file now.
+  bool has_changed() const;
+  // Throws FileChangedError unless the bytes that were read can only be those of `status`, and any appended ones.
+  void check_same_version() const;
 
   bool is_retraction() const { return identity.starts_with('-'); }
   bool is_last_record_complete() const { return is_size_exact && has_terminator; }
@@ -91,23 +99,27 @@ struct TrackedFile {
   InputFile input;
   std::string identity;              // The path, and what else makes its records those of another file.
   std::optional<FileStatus> status;  // Absent for a pipe.
+  bool may_grow = true;              // While it is read.
   uint64_t sample_hash = 0;
   bool has_terminator = false;
   FileRecords records;
   std::vector<FileRecords> earlier_records;   // By `added_column_count`.
   std::string unterminated_text;              // The leading text, if the file has one record, which may be incomplete.
   std::vector<uint64_t> scattered_checksums;  // Ascending; see FileVersion.
+  std::vector<uint64_t> cancelled_checksums;  // Likewise, of the records that it may cancel.
   bool is_size_exact = false;                 // `status` still held after `records` were read.
   std::vector<TrackedFile> copies;  // The other files of this ingest that had the same records, and are skipped.
   // Of the first records, which earlier ingests have stored.
   uint64_t stored_record_count = 0;
   uint64_t stored_checksum = 0;
   uint32_t stored_added_column_count = 0;
-  bool may_have_grown = false;  // All records are stored now, although an earlier ingest may have the first ones.
+  // Of the ingests that cancelled an earlier version.
+  std::set<std::string> predecessor_retraction_ids;
 };
 
 // Sets `sample_hash` and `has_terminator`, which must precede the reading of the records.
 void sample_files(std::span<TrackedFile> files);
+// Of two files with equal counts, the smaller is first.
 std::vector<TrackedFile*> sort_by_record_count(std::span<TrackedFile> files);
 
 }  // namespace tercet

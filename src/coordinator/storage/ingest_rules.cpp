@@ -9,6 +9,10 @@ namespace {
 
 constexpr size_t kMaxNameLength = 128;
 constexpr size_t kMaxIngestIdLength = 256;
+// Without a batch ID, an ingest refuses the files that a replacement has stored.
+constexpr std::string_view kUndoneBatchRemedy =
+    "If it was replaced, the dataset has the replacement's records, and another batch ID would store them twice; "
+    "otherwise, repeat the ingest without --batch-id and --replace";
 
 void check_length(std::string_view field, const std::string& text, size_t limit) {
   check_input(text.size() <= limit, "{} has {} bytes; the limit is {}", field, text.size(), limit);
@@ -108,7 +112,10 @@ void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest
       ingest.input_record_count == request.input_record_count && (has_same_checksum || has_same_legacy_checksum),
       "batch ID \"{}\" was already used for other records: {} with checksum {:016x}, not {} with {:016x}{}", ingest.id,
       ingest.input_record_count, ingest.input_checksum, request.input_record_count, request.input_checksum,
-      ingest.is_undone ? "; that batch was undone, but its ID stays reserved, so use another" : "");
+      ingest.is_undone
+          ? format_text("; that batch was undone or replaced, and its ID stays reserved. {}", kUndoneBatchRemedy)
+          : "; to store only the files that were added, pass --skip-stored instead of --batch-id, and to "
+            "correct that batch, pass its ID to --replace instead");
   check_input(has_same_keyed_checksum,
               "batch ID \"{}\" was already used for other records with the same count and checksum; use another",
               ingest.id);
@@ -117,8 +124,8 @@ void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest
               "cannot verify that the input repeats batch \"{}\", which is older than the input and kept only a weaker "
               "checksum, so nothing is stored; if the input has other records, use another batch ID",
               ingest.id);
-  check_input(ingest.upload == request.upload || !ingest.is_undone,
-              "batch \"{}\" was undone; use another batch ID to ingest its records again", ingest.id);
+  check_input(ingest.upload == request.upload || !ingest.is_undone, "batch \"{}\" was undone or replaced. {}",
+              ingest.id, kUndoneBatchRemedy);
 }
 
 void check_restoration(const Dataset& dataset, const CommitUploadRequest& request, const IngestRecord& ingest) {
@@ -136,16 +143,15 @@ void check_replacement(const CommitUploadRequest& request, bool is_committed, co
   const std::string& id = request.conditions.replaced_ingest_id;
   const bool is_live = replaced != nullptr && !replaced->is_undone;
   check_input(!is_committed || !is_live,
-              "batch ID \"{}\" was already used without --replace \"{}\"; use a new --batch-id",
-              request.ingest.ingest_id, id);
+              "batch ID \"{0}\" was already used without --replace \"{1}\", so nothing is stored; if batch \"{0}\" has "
+              "the corrected records, run `tercet dataset undo {2} {1}`, and otherwise use a new --batch-id",
+              request.ingest.ingest_id, id, request.ingest.dataset);
   if (is_committed) return;
   check_input(replaced != nullptr,
               "--replace: dataset \"{}\" has no batch \"{}\" within the retention limits, so nothing is stored",
               request.ingest.dataset, id);
-  check_input(is_live,
-              "--replace: batch \"{}\" was already undone or replaced, so nothing is stored; name the batch that "
-              "replaced it, or omit --replace",
-              id);
+  check_input(is_live, "--replace: batch \"{}\" was already undone or replaced, so nothing is stored. {}", id,
+              kUndoneBatchRemedy);
 }
 
 void refuse_duplicate_file(const RepeatedFile& repeat) {
@@ -162,7 +168,8 @@ void refuse_duplicate_file(const RepeatedFile& repeat) {
   throw_error(ErrorCode::kInvalidInput, "{} has the same {} records as {} of batch \"{}\", so nothing is stored; {}",
               path, file.record_count, earlier_name.path, earlier_file->ingest_id,
               path == "stdin" ? "if the dataset should have them twice, give the ingest a new batch ID"
-                              : "pass --skip-stored to store only the files that are not stored yet");
+                              : "pass --skip-stored to store only the files that are not stored yet. If later records "
+                                "cancelled those of this file, first ingest it alone under a new batch ID");
 }
 
 }  // namespace tercet

@@ -40,6 +40,14 @@ bool may_miss_repeat(const Dataset& dataset, const CommitUploadRequest& request)
                                                     ingests.back().sequence > dataset.column_sequences.back());
 }
 
+// Other ingests rely on the dataset's zone, so only its first ingest, or the replacement of that one, sets it.
+bool may_set_timezone(const Dataset& dataset, const CommitIngest& change) {
+  if (dataset.timezone == change.provenance.timezone || dataset.totals.record_count == 0) return true;
+  if (!change.undo) return false;
+  const IngestRecord& replaced = get_ingest(change.undo->undone_ingest.value());
+  return dataset.totals.record_count == replaced.record_count || dataset.replaced_timezones.contains(replaced.sequence);
+}
+
 void check_commit_memory(uint64_t memory_bytes, uint64_t file_count) {
   // A flush and a checkpoint follow a large commit at once.
   check_free_memory(memory_bytes + std::min(memory_bytes, get_flush_memory_bytes().value_or(0)),
@@ -328,7 +336,9 @@ void IngestService::append_ingest(CommitIngest change, const CommitUploadRequest
   IngestRecord& ingest = change.ingest;
   ingest.commit_time = get_unix_milliseconds();
   for (const DatasetGroup& group : change.groups) ingest.record_count += group.info.record_count;
-  const Word watermark = get_ingest_watermark(catalog_.get_catalog().find_dataset(change.dataset));
+  const Dataset* dataset = catalog_.get_catalog().find_dataset(change.dataset);
+  if (dataset != nullptr && !may_set_timezone(*dataset, change)) change.provenance.timezone.clear();
+  const Word watermark = get_ingest_watermark(dataset);
   const auto is_expired = [&](const DatasetGroup& group) { return group.info.time_bounds.maximum < watermark; };
   // An expired file must not fail every later ingest of its directory.
   if (!conditions.skips_stored_files && ingest.input_record_count > 0 &&

@@ -17,13 +17,21 @@ ReadRegistryRequest::Response RegistryService::read_entries(const ReadRegistryRe
   IngestLookup lookup(index_, lock, request.dataset);
   lookup.expect_lookups(request.keys, request.digests);
   uint64_t last_change_index = 0;
+  std::map<std::string, bool> are_undone;  // By ingest ID.
   for (const RegistryKey& key : request.keys) {
     const std::optional<IndexValue> value = lookup.find_registry_entry(key);
     if (!value) continue;
     last_change_index = std::max(last_change_index, value->change_index);
     RegistryMatch& match = response.matches[key] = {.version = std::get<RegistryValue>(value->content).version};
-    if (const auto ingest = match.version ? lookup.find_ingest(match.version->ingest_id) : std::nullopt)
-      match.is_undone = std::get<IngestRecord>(ingest->second.content).is_undone;
+    if (!match.version || match.version->ingest_id.empty()) continue;
+    const std::string& ingest_id = match.version->ingest_id;
+    const auto [undo_state, is_new] = are_undone.try_emplace(ingest_id);
+    if (is_new) {
+      const std::optional<IndexEntry> ingest = lookup.find_ingest(ingest_id);
+      undo_state->second = ingest ? std::get<IngestRecord>(ingest->second.content).is_undone
+                                  : lookup.find_registry_entry(make_undo_key(ingest_id)).has_value();
+    }
+    match.is_undone = undo_state->second;
   }
   for (uint32_t index = 0; index < request.digests.size(); ++index) {
     const std::optional<IndexValue> value = lookup.find_file(request.digests[index]);

@@ -5,6 +5,7 @@
 #include <arrow/io/file.h>
 #include <arrow/memory_pool.h>
 #include <arrow/util/compression.h>
+#include <arrow/util/io_util.h>
 #include <unistd.h>
 #define ZSTD_STATIC_LINKING_ONLY
 #include <zstd.h>
@@ -20,7 +21,8 @@ namespace tercet {
 
 void check_read_status(const arrow::Status& status) {
   if (status.ok()) return;
-  if (status.code() == kObjectErrorCode) throw Error(ErrorCode::kIo, status.message());
+  if (status.code() == kObjectErrorCode || arrow::internal::ErrnoFromStatus(status) != 0)
+    throw Error(ErrorCode::kIo, status.message());
   if (status.IsOutOfMemory()) throw_error(ErrorCode::kResourceExhausted, "{}", status.message());
   throw_error(ErrorCode::kInvalidInput, "the input is truncated, corrupt or unsupported: {}", status.message());
 }

@@ -46,23 +46,34 @@ void add_partition_fields(const Path& directory, std::vector<PartitionField>& fi
   }
 }
 
-// Enters a subdirectory if `visit(path, is_directory)` returns true.
-void visit_tree(const Path& directory, const std::function<bool(const Path&, bool)>& visit) {
+// Throws kIo.
+std::vector<Path> list_local_directory(const Path& directory) {
+  std::vector<Path> paths;
+  std::error_code error;
+  for (filesystem::directory_iterator entry(directory, error), end; !error && entry != end; entry.increment(error))
+    paths.push_back(entry->path());
+  if (error) throw_error(ErrorCode::kIo, "cannot list the directory {}: {}", directory.native(), error.message());
+  return paths;
+}
+
+// Calls `visit(path, is_directory)` for each entry of `directory`.
+void visit_entries(const Path& directory, const std::function<void(const Path&, bool)>& visit) {
   if (is_object_url(directory)) {
     // One name can be both an object and a directory.
     for (const Path& path : list_input_directory(directory)) {
       if (is_input_present(path)) visit(path, false);
-      if (is_input_directory(path) && visit(path, true)) visit_tree(path, visit);
+      if (is_input_directory(path)) visit(path, true);
     }
     return;
   }
-  for (filesystem::recursive_directory_iterator
-           entry(directory, filesystem::directory_options::follow_directory_symlink),
-       end;
-       entry != end; ++entry) {
-    if (std::error_code error; !visit(entry->path(), entry->is_directory(error))) entry.disable_recursion_pending();
-  }
+  for (const Path& path : list_local_directory(directory)) visit(path, is_input_directory(path));
 }
+
+bool is_export_file(const Path& path) {
+  return path.filename() == kExportManifestName || path.filename().native().starts_with("part-");
+}
+
+bool is_below(const Path& path, const Path& directory) { return path.native().starts_with((directory / "").native()); }
 
 class InputLister {
  public:
@@ -84,8 +95,11 @@ class InputLister {
         add_file({.path = argument, .may_be_empty = allows_empty_input_ || is_part || arguments.size() > 1}, false);
       }
     }
-    tables_.check_completeness();
-    const std::map<Path, ExportedPart> parts = read_exported_parts(absolute_paths_, absolute_directories_);
+    tables_.check_completeness([&](const Path& directory, const Error& error) {
+      add_entry_error(error);
+      std::erase_if(input_.files, [&](const InputFile& file) { return file.table_directory == directory; });
+    });
+    const std::map<Path, ExportedPart> parts = check_exports();
     check_input(allows_empty_input_ || !input_.files.empty(), "{}: the directory has no files, other than {}",
                 arguments[0],
                 input_.obsolete_paths.empty() ? "a manifest" : "those that _delta_log does not list as current");
@@ -100,24 +114,68 @@ class InputLister {
   }
 
  private:
-  void add_directory(const std::string& directory) {
-    absolute_directories_.insert(get_absolute_path(directory));
+  void add_entry_error(const Error& error) {
+    if (entry_errors_ == nullptr) throw error;
+    entry_errors_->insert(error.what());
+  }
+
+  // With `entry_errors_`, it removes the parts of each export that fails its check.
+  std::map<Path, ExportedPart> check_exports() {
+    for (const Path& directory : incomplete_exports_) remove_export(directory);
+    while (true) {
+      try {
+        return read_exported_parts(absolute_paths_, absolute_directories_);
+      } catch (const Error& error) {
+        add_entry_error(error);
+        const std::string_view message = error.what();
+        Path directory;  // The innermost one that the message names.
+        for (const Path& path : absolute_paths_ | std::views::filter(is_export_file)) {
+          Path parent = path.parent_path();
+          while (parent.filename().native().contains('=') && !is_input_present(parent / kExportManifestName))
+            parent = parent.parent_path();
+          if (message.contains(parent.native()) && parent.native().size() > directory.native().size())
+            directory = parent;
+        }
+        if (directory.empty()) throw;
+        remove_export(directory);
+      }
+    }
+  }
+
+  void remove_export(const Path& directory) {
+    // Only NAME=VALUE directories belong to the export.
+    const auto is_removed = [&](const Path& path) {
+      return is_export_file(path) && is_below(path, directory) &&
+             (path.parent_path() == directory || path.lexically_relative(directory).begin()->native().contains('='));
+    };
+    std::erase_if(absolute_paths_, is_removed);
+    std::erase_if(input_.files, [&](const InputFile& file) { return is_removed(get_absolute_path(file.path)); });
+  }
+
+  // Adds the files beneath `directory` to `paths`, and their manifests to `manifest_paths`.
+  void visit_directory(const Path& directory, std::vector<std::string>& paths, std::set<Path>& manifest_paths) {
     tables_.add_directory(directory);
-    std::vector<std::string> paths;
-    std::set<Path> manifest_paths;
-    visit_tree(directory, [&](const Path& path, bool is_directory) {
+    visit_entries(directory, [&](const Path& path, bool is_directory) {
       const std::string name = path.filename();
       if (name.starts_with('.') || name.starts_with('_')) {
         if (name == kExportManifestName) manifest_paths.insert(get_absolute_path(path));
-        return false;
-      }
-      if (is_directory) {
-        tables_.add_directory(path);
-      } else {
+      } else if (!is_directory) {
         (is_temporary_file(path) ? input_.temporary_paths : paths).push_back(path);
+      } else {
+        try {
+          visit_directory(path, paths, manifest_paths);
+        } catch (const std::exception& exception) {
+          if (is_input_directory(path)) add_entry_error(convert_exception(exception));
+        }
       }
-      return true;
     });
+  }
+
+  void add_directory(const std::string& directory) {
+    absolute_directories_.insert(get_absolute_path(directory));
+    std::vector<std::string> paths;
+    std::set<Path> manifest_paths;
+    visit_directory(directory, paths, manifest_paths);
     // A machine that has encoded no part of an export has only the manifest.
     check_input(allows_empty_input_ || !paths.empty() || std::ranges::any_of(manifest_paths, is_export_manifest_file),
                 "{}: the directory has no files, other than hidden and temporary ones", directory);
@@ -127,7 +185,8 @@ class InputLister {
       try {
         add_file({.path = path}, true);
       } catch (const Error& error) {
-        if (entry_errors_ == nullptr || is_marker_name(Path(path).filename())) throw;
+        if (entry_errors_ == nullptr) throw;
+        if (is_marker_name(Path(path).filename())) incomplete_exports_.insert(get_absolute_path(path).parent_path());
         if (filesystem::exists(filesystem::symlink_status(path))) entry_errors_->insert(error.what());
       }
     }
@@ -163,6 +222,7 @@ class InputLister {
   TableResolver tables_;
   std::set<Path> absolute_paths_;
   std::set<Path> absolute_directories_;
+  std::set<Path> incomplete_exports_;           // Their directories.
   std::map<std::string, size_t> file_indexes_;  // By canonical path.
 };
 

@@ -35,7 +35,8 @@ struct InputFiles {
 
 // Replaces each directory by the files beneath it, in name order and without those that start with '.' or '_'. Throws
 // kInvalidInput for a URL other than s3://, a missing path, a file that is listed twice, and unless allowed an empty
-// directory. With `entry_errors`, a directory's entry that cannot be listed adds its error there instead.
+// directory. With `entry_errors`, a file, subdirectory, table or export that cannot be listed is omitted, and adds its
+// error there instead.
 InputFiles list_input_files(const std::vector<std::string>& arguments, bool allows_empty_input = false,
                             std::set<std::string>* entry_errors = nullptr);
 

@@ -162,7 +162,8 @@ std::unique_ptr<Table> open_table(const InputFile& file, const InputOptions& opt
     return is_known_header(names);
   };
   const bool is_raw_part = file.export_schema && file.path.ends_with(".raw");  // It can start with any bytes.
-  const auto stream = ByteStream::open_path(file.path, progress_bytes, !is_raw_part);
+  const auto stream = ByteStream::open_path(file.canonical_path.empty() ? file.path : file.canonical_path,
+                                            progress_bytes, !is_raw_part);
   std::unique_ptr<Table> table =
       open_content(stream, file, options, is_known_with_partitions, progress_bytes, device_names);
   table->decompressor_size = stream->get_decompressor_size();

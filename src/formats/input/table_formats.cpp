@@ -107,17 +107,24 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
   return true;
 }
 
-void TableResolver::check_completeness() const {
+void TableResolver::check_table_complete(LoggedTable& table, const std::set<Path>& directories) const {
+  for (const auto& [path, file] : load_snapshot(table)) {
+    if (resolved_paths_.contains(path)) continue;
+    // A shallow clone has files outside its directory.
+    bool is_required = directories.contains(table.directory);
+    for (Path parent = path; !is_required && parent.has_relative_path(); parent = parent.parent_path())
+      is_required = directories.contains(parent);
+    if (is_required)
+      refuse_table(table, format_text("{} lists {}, which is not among its files", kDeltaLogName, path.native()));
+  }
+}
+
+void TableResolver::check_completeness(const std::function<void(const Path&, const Error&)>& handle_error) const {
   for (const auto& [table_directory, directories] : added_directories_) {
-    LoggedTable& table = *tables_.at(table_directory);
-    for (const auto& [path, file] : load_snapshot(table)) {
-      if (resolved_paths_.contains(path)) continue;
-      // A shallow clone has files outside its directory.
-      bool is_required = directories.contains(table_directory);
-      for (Path parent = path; !is_required && parent.has_relative_path(); parent = parent.parent_path())
-        is_required = directories.contains(parent);
-      if (is_required)
-        refuse_table(table, format_text("{} lists {}, which is not among its files", kDeltaLogName, path.native()));
+    try {
+      check_table_complete(*tables_.at(table_directory), directories);
+    } catch (const Error& error) {
+      handle_error(table_directory, error);
     }
   }
 }

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/error.h"
 #include "formats/input/delta_log.h"
 
 namespace tercet {
@@ -16,8 +17,9 @@ class TableResolver {
   // Adds to `file` what its table's log says about it. Returns false if it is in an added directory of a table, but not
   // in the table's latest version. Throws for such a file that is named by itself or through a link.
   bool resolve_file(InputFile& file, bool is_directory_entry);
-  // Requires that resolve_file has seen every file that the logs place in the added directories.
-  void check_completeness() const;
+  // Requires that resolve_file has seen every file that the logs place in the added directories. Passes the directory
+  // and error of each table that fails to `handle_error`.
+  void check_completeness(const std::function<void(const Path&, const Error&)>& handle_error) const;
 
  private:
   struct LoggedTable {
@@ -28,6 +30,7 @@ class TableResolver {
 
   // Returns the innermost table that contains the canonical `directory`, or null.
   LoggedTable* find_table(const Path& directory);
+  void check_table_complete(LoggedTable& table, const std::set<Path>& directories) const;
   static const DeltaSnapshot& load_snapshot(LoggedTable& table);
   [[noreturn]] static void refuse_table(const LoggedTable& table, std::string_view reason);
 

@@ -1,0 +1,146 @@
+#include "cli/files/stored_prefix.h"
+
+#include <boost/algorithm/string/join.hpp>
+
+#include "cli/files/retractions.h"
+#include "cli/files/version_history.h"
+
+namespace tercet {
+namespace {
+
+// Compares the bytes, since a hard link or `chmod` changes the status.
+bool is_unchanged_at_own_path(const FileVersion& version) {
+  const std::optional<FileStatus> status = read_file_status(version.path);
+  return status && status->size == version.size && hash_file_sample(version.path, version.size) == version.sample_hash;
+}
+
+bool have_same_origin(const FileVersion& left, const FileVersion& right) {
+  return (!left.path.empty() && left.path == right.path) ||
+         (left.inode_hash != 0 && left.inode_hash == right.inode_hash);
+}
+
+// Returns whether `file` can be what the file of one of `matches` has become, by growth, rotation or compression.
+bool may_continue_stored_file(const TrackedFile& file, std::span<const RegistryMatch> matches,
+                              const RegistryView& registry) {
+  const RegistryMatch* path_match = find_path_version(file, registry);
+  const auto versions = matches | std::views::transform([](const RegistryMatch& match) -> const FileVersion& {
+                          return match.version.value();
+                        });
+  if (std::ranges::any_of(versions, [&](const FileVersion& version) {
+        return (path_match != nullptr && path_match->version.value().checksum == version.checksum) ||
+               (version.inode_hash != 0 && version.inode_hash == file.status.value().inode_hash);
+      }))
+    return true;
+  std::vector<FileVersion> unchanged_versions;
+  // The longest come first, since each accounts for the earlier versions of its file.
+  std::vector<FileVersion> other_versions(std::from_range, versions | std::views::reverse);
+  std::ranges::stable_sort(other_versions, std::greater(), &FileVersion::record_count);
+  std::erase_if(other_versions, [&](const FileVersion& version) {
+    if (!is_local_version(version, file, version.path)) return true;
+    if (!is_unchanged_at_own_path(version)) return false;
+    unchanged_versions.push_back(version);
+    return true;
+  });
+  const auto is_accounted_for = [&](const FileVersion& version) {
+    return std::ranges::any_of(unchanged_versions, [&](const FileVersion& unchanged) {
+      return unchanged.record_count >= version.record_count && have_same_origin(version, unchanged);
+    });
+  };
+  return !std::ranges::all_of(other_versions, is_accounted_for);
+}
+
+// Returns whether the files of retractions that cancel some first records of `file` have enough to cancel all of them.
+bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version, uint64_t record_count,
+                      RegistryView& registry, const InputOptions& options) {
+  std::vector<FileVersion> retractions = fetch_later_retractions(first_version, file, registry);
+  const auto has_enough_records = [&] {
+    uint64_t count = 0;
+    for (const FileVersion& version : retractions) count += version.record_count - version.omitted_record_count;
+    return count >= record_count;
+  };
+  if (!has_enough_records()) return false;
+  std::map<uint32_t, std::set<uint64_t>> checksums;  // By added_column_count.
+  for (const FileVersion& version : retractions)
+    checksums[version.added_column_count].insert_range(version.scattered_checksums);
+  for (auto& [count, values] : checksums) values = select_present_checksums(file.make_view(count), record_count, values, options);
+  std::erase_if(retractions, [&](const FileVersion& version) {
+    return std::ranges::none_of(version.scattered_checksums, [&](uint64_t checksum) {
+      return checksums.at(version.added_column_count).contains(checksum);
+    });
+  });
+  return has_enough_records();
+}
+
+}  // namespace
+
+bool StoredPrefix::is_removed() const {
+  return is_removal_exact && !removed_ranges.empty() && removed_ranges[0] == std::pair(uint64_t{0}, version.record_count);
+}
+
+StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const RegistryMatch> matches,
+                                    RegistryView& registry, const InputOptions& options) {
+  StoredPrefix prefix{.version = matches.front().version.value()};
+  const FileVersion* removed_version = nullptr;  // The longest since the file was last stored in full.
+  std::vector<const FileVersion*> live_versions;
+  for (const RegistryMatch& match : matches) {
+    const FileVersion& version = match.version.value();
+    if (is_copy_version(version)) continue;
+    if (!match.is_undone && !is_retracted(version, registry)) {
+      if (!version.is_appended) removed_version = nullptr, prefix.is_removal_exact = true, prefix.is_retracted = false;
+      live_versions.push_back(&version);
+      continue;
+    }
+    if (removed_version == nullptr || version.record_count >= removed_version->record_count) removed_version = &version;
+    if (match.is_undone) {
+      prefix.is_removal_exact &= !version.is_appended || version.omitted_record_count > 0;
+    } else {
+      prefix.is_retracted = true;
+      std::erase_if(live_versions, [&](const FileVersion* live) { return live->record_count <= version.record_count; });
+    }
+  }
+  prefix.version = removed_version != nullptr ? *removed_version
+                   : live_versions.empty()    ? prefix.version
+                                              : *live_versions.front();
+  const FileVersion* first_version = nullptr;  // The last one that was stored in full.
+  for (const FileVersion* version : live_versions) {
+    if (first_version == nullptr || !version->is_appended) first_version = version;
+    if (version->record_count >= prefix.version.record_count) prefix.version = *version;
+  }
+  std::ranges::sort(live_versions, {}, &FileVersion::omitted_record_count);
+  uint64_t end_index = 0;
+  for (const FileVersion* version : live_versions) {
+    if (version->omitted_record_count > end_index)
+      prefix.removed_ranges.emplace_back(end_index, version->omitted_record_count);
+    end_index = std::max(end_index, version->record_count);
+  }
+  if (end_index < prefix.version.record_count) prefix.removed_ranges.emplace_back(end_index, prefix.version.record_count);
+  if (prefix.removed_ranges.empty() && may_be_retracted(file, *first_version, end_index, registry, options)) {
+    prefix.removed_ranges.emplace_back(0, end_index);
+    prefix.is_removal_exact = false;
+    prefix.is_retracted = true;
+  }
+  prefix.may_be_of_other_file = !may_continue_stored_file(file, matches, registry);
+  return prefix;
+}
+
+void check_prefix_can_be_omitted(const TrackedFile& file, const StoredPrefix& prefix) {
+  const FileVersion& version = prefix.version;
+  if (prefix.is_removed()) refuse_removed_prefix(file, version, prefix.is_retracted);
+  if (prefix.may_be_of_other_file) refuse_longer_file(file, version, version.path);
+  if (prefix.removed_ranges.empty()) return;
+  check_input(prefix.is_removal_exact,
+              "{0} has grown: its first {1} records were stored by {2}, but some or all of them were undone or retracted "
+              "since, so nothing is stored; if all those batches were undone or retracted, {3}, and to store only the "
+              "later rows, delete the first {1} from it and pass --store-rewritten",
+              file.input.path, version.record_count, describe_ingests(version), kWholeFileRemedy);
+  std::vector<std::string> ranges;
+  ranges.reserve(prefix.removed_ranges.size());
+  for (const auto& [begin, end] : prefix.removed_ranges) ranges.push_back(format_text("{} to {}", begin + 1, end));
+  throw_error(ErrorCode::kInvalidInput,
+              "{0} has grown: its first {1} records were stored by {2}, but its records {3} were undone or retracted "
+              "since, so nothing is stored; delete the first {1} rows from it, and if the dataset should have the "
+              "removed ones, ingest them from another file with a new --batch-id",
+              file.input.path, version.record_count, describe_ingests(version), boost::join(ranges, ", "));
+}
+
+}  // namespace tercet

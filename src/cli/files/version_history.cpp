@@ -1,0 +1,210 @@
+#include "cli/files/version_history.h"
+
+#include "base/failpoint.h"
+#include "cli/files/retractions.h"
+
+namespace tercet {
+namespace {
+
+// A longer history gets no further copies, so a file that is delivered again and again costs no more lookups.
+constexpr uint64_t kMaxHistorySizeForCopies = 64;
+
+// The `record_count` of this key's version is the size of the list.
+RegistryKey make_history_size_key(uint64_t first_checksum) {
+  return hash_key_text(format_text("history {}", first_checksum));
+}
+
+RegistryKey make_history_key(uint64_t first_checksum, uint64_t index) {
+  return hash_key_text(format_text("history {} {}", first_checksum, index));
+}
+
+uint64_t get_history_size(uint64_t first_checksum, const RegistryView& registry) {
+  const RegistryMatch* match = registry.find_entry(make_history_size_key(first_checksum));
+  return match == nullptr ? 0 : match->version.value().record_count;
+}
+
+// The first host that stores a file from a path has the key without a host.
+RegistryKey select_path_key(const TrackedFile& file, const RegistryView& registry) {
+  const RegistryKey key = file.make_path_key();
+  const RegistryMatch* match = registry.find_entry(key);
+  const bool is_local = match == nullptr || is_local_version(match->version.value(), file, file.input.canonical_path);
+  return is_local ? key : hash_key_text(format_text("host {} {}", get_host_hash(), file.identity));
+}
+
+// Calls `add_keys(view, keys)` for each file with each of its schemas, and fetches the keys.
+void fetch_view_keys(std::span<const TrackedFile> files, RegistryView& registry,
+                     const std::function<void(const TrackedFile&, std::set<RegistryKey>&)>& add_keys) {
+  std::set<RegistryKey> keys;
+  for (const TrackedFile& file : files) {
+    add_keys(file, keys);
+    for (const TrackedFile& view : file.list_earlier_views()) add_keys(view, keys);
+  }
+  registry.fetch_entries(std::vector(std::from_range, keys));
+}
+
+FileVersion make_copy_version(const TrackedFile& file, const std::string& ingest_id) {
+  FileVersion version = file.make_version(ingest_id);
+  version.is_appended = true;
+  version.omitted_record_count = version.record_count;
+  return version;
+}
+
+}  // namespace
+
+void fetch_versions(std::span<const TrackedFile> files, RegistryView& registry, bool includes_history) {
+  evaluate_failpoint("ingest.before_version_lookup");
+  fetch_view_keys(files, registry, [](const TrackedFile& view, std::set<RegistryKey>& keys) {
+    keys.insert(make_text_sizes_key());
+    keys.insert_range(list_retraction_keys(view.records));
+    if (view.status) keys.insert(view.make_path_key());
+    if (view.status && view.records.count > 0) keys.insert(view.make_first_record_key());
+  });
+  fetch_view_keys(files, registry, [&](const TrackedFile& view, std::set<RegistryKey>& keys) {
+    if (const RegistryKey key = select_path_key(view, registry); key != view.make_path_key()) keys.insert(key);
+    if (registry.find_entry(view.make_first_record_key()) == nullptr) return;
+    keys.insert(make_history_size_key(view.records.first_checksum));
+    keys.insert_range(view.list_sample_keys());
+  });
+  if (!includes_history) return;
+  fetch_view_keys(files, registry, [&](const TrackedFile& view, std::set<RegistryKey>& keys) {
+    const uint64_t first_checksum = view.records.first_checksum;
+    for (uint64_t index = get_history_size(first_checksum, registry); index-- > 0;)
+      keys.insert(make_history_key(first_checksum, index));
+  });
+}
+
+bool is_local_version(const FileVersion& version, const TrackedFile& file, const std::string& path) {
+  if (version.host_hash == 0 || version.host_hash == get_host_hash()) return true;
+  // A container can have a new host name in each run, and several hosts can mount one directory.
+  return version.inode_hash == file.status.value().inode_hash || version.directory_hash == hash_parent_inode(path);
+}
+
+const RegistryMatch* find_path_version(const TrackedFile& file, const RegistryView& registry) {
+  return file.status ? registry.find_entry(select_path_key(file, registry)) : nullptr;
+}
+
+std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const RegistryView& registry) {
+  std::vector<RegistryMatch> matches;
+  if (!file.status || !file.input.table_directory.empty()) return matches;  // A table's files are immutable.
+  const auto add_match = [&](const RegistryMatch* match) {
+    // A version has a later schema only if this ingest's is outdated, which the leader notices.
+    if (match != nullptr && match->version.value().added_column_count <= file.records.added_column_count)
+      matches.push_back(*match);
+  };
+  const auto add_similar_files = [&](const TrackedFile& view) {
+    const RegistryMatch* latest = registry.find_entry(view.make_first_record_key());
+    if (latest == nullptr) return;
+    for (const RegistryKey& key : view.list_sample_keys()) add_match(registry.find_entry(key));
+    const uint64_t first_checksum = view.records.first_checksum;
+    for (const uint64_t index : std::views::iota(uint64_t{0}, get_history_size(first_checksum, registry)))
+      add_match(registry.find_entry(make_history_key(first_checksum, index)));
+    add_match(latest);
+  };
+  std::ranges::for_each(file.list_earlier_views(), add_similar_files);
+  add_similar_files(file);
+  const RegistryMatch* path_match = find_path_version(file, registry);
+  const auto get_checksum = [](const RegistryMatch& match) { return match.version.value().checksum; };
+  if (path_match != nullptr && !std::ranges::contains(matches, get_checksum(*path_match), get_checksum)) {
+    const auto similar_count = std::ssize(matches);
+    add_match(path_match);
+    std::ranges::rotate(matches, matches.begin() + similar_count);
+  }
+  return matches;
+}
+
+bool may_have_live_records(const RegistryMatch* match) {
+  if (match == nullptr) return false;
+  const FileVersion& version = match->version.value();
+  return !match->is_undone || (version.is_appended && !is_copy_version(version));
+}
+
+std::vector<RegistryKey> list_guard_keys(const TrackedFile& file, const RegistryView& registry) {
+  if (!file.status || file.records.count == 0) return {};
+  return {file.make_content_key(), file.make_first_record_key(), make_history_size_key(file.records.first_checksum),
+          select_path_key(file, registry)};
+}
+
+const FileVersion* RegistryUpdate::find_latest_version(const TrackedFile& file) const {
+  if (const auto entry = latest_indexes_.find(file.records.first_checksum); entry != latest_indexes_.end())
+    return &entries_[entry->second].version.value();
+  const RegistryMatch* match = registry_.find_entry(file.make_first_record_key());
+  return match == nullptr ? nullptr : &match->version.value();
+}
+
+void RegistryUpdate::set_latest_version(const TrackedFile& file, FileVersion version) {
+  if (const FileVersion* latest = find_latest_version(file)) append_to_history(*latest);
+  latest_indexes_[file.records.first_checksum] = entries_.size();
+  entries_.push_back({file.make_first_record_key(), std::move(version)});
+}
+
+void RegistryUpdate::append_to_history(FileVersion version) {
+  const uint64_t first_checksum = version.first_record_checksum;
+  uint64_t& size = history_sizes_.try_emplace(first_checksum, get_history_size(first_checksum, registry_)).first->second;
+  if (is_copy_version(version) && size >= kMaxHistorySizeForCopies) return;
+  entries_.push_back({make_history_key(first_checksum, size++), std::move(version)});
+}
+
+void RegistryUpdate::add_identity_entries(const TrackedFile& file) {
+  if (file.status && file.status->is_settled) entries_.push_back({.key = file.make_status_key()});
+  if (file.records.count > 0) entries_.push_back({.key = file.make_content_key()});
+}
+
+void RegistryUpdate::add_path_entry(const TrackedFile& file, FileVersion version) {
+  version.path.clear();
+  version.scattered_checksums = file.scattered_checksums;
+  entries_.push_back({select_path_key(file, registry_), std::move(version)});
+}
+
+void RegistryUpdate::add_stored_file(const TrackedFile& file, const std::string& ingest_id) {
+  add_identity_entries(file);
+  if (!file.status || file.records.count == 0) return;
+  FileVersion version = file.make_version(ingest_id);
+  version.retraction_count = count_retraction_files(registry_);
+  add_path_entry(file, version);
+  set_latest_version(file, std::move(version));
+  for (const TrackedFile& copy : file.copies) {
+    add_identity_entries(copy);
+    const bool has_same_start = copy.records.first_checksum == file.records.first_checksum;
+    const FileVersion copy_version = has_same_start ? make_copy_version(copy, ingest_id) : copy.make_version(ingest_id);
+    add_path_entry(copy, copy_version);
+    has_same_start ? append_to_history(copy_version) : set_latest_version(copy, copy_version);
+  }
+}
+
+void RegistryUpdate::add_skipped_file(const TrackedFile& file, const std::string& ingest_id) {
+  add_identity_entries(file);
+  if (file.records.count == 0) return;
+  FileVersion version = file.make_version(ingest_id);
+  bool is_listed = !file.input.table_directory.empty();
+  for (const auto& [stored, is_undone] : list_predecessors(file, registry_)) {
+    if (stored.value().checksum != version.checksum || stored->first_record_checksum != version.first_record_checksum)
+      continue;
+    is_listed |= stored->path == version.path && stored->sample_hash == version.sample_hash &&
+                 is_local_version(*stored, file, stored->path);
+    version = make_copy_version(file, stored->ingest_id);
+  }
+  // A version at this path with the same first record may be a longer one of this file.
+  const RegistryMatch* previous = find_path_version(file, registry_);
+  if (previous == nullptr || previous->version.value().first_record_checksum != file.records.first_checksum)
+    add_path_entry(file, version);
+  if (find_latest_version(file) == nullptr) {
+    set_latest_version(file, std::move(version));
+  } else if (!is_listed) {
+    append_to_history(std::move(version));
+  }
+}
+
+std::vector<RegistryEntry> RegistryUpdate::take_entries() {
+  for (const auto& [first_checksum, size] : history_sizes_)
+    entries_.push_back({make_history_size_key(first_checksum), FileVersion{.record_count = size}});
+  if (get_cluster_feature_version() < 7) {
+    for (auto& [key, version] : entries_) {
+      if (!version) continue;
+      version->omitted_record_count = version->retraction_count = 0;
+      version->host_hash = version->inode_hash = version->directory_hash = 0;
+    }
+  }
+  return std::move(entries_);
+}
+
+}  // namespace tercet

@@ -1,0 +1,57 @@
+// The versions of files in the file registry. No version is overwritten: the key of a first record has the latest one,
+// and a numbered list has all others that start with that record.
+#pragma once
+
+#include <ranges>
+
+#include "cli/files/tracked_file.h"
+#include "client/registry_view.h"
+
+namespace tercet {
+
+// Fetches what the declarations below need. Without `includes_history`, list_predecessors omits the numbered list.
+void fetch_versions(std::span<const TrackedFile> files, RegistryView& registry, bool includes_history = true);
+
+// Returns whether `version`, whose file was at `path`, was read from a file system that this client sees.
+bool is_local_version(const FileVersion& version, const TrackedFile& file, const std::string& path);
+// Returns the last version that was stored from the path of `file` on its host, or null.
+const RegistryMatch* find_path_version(const TrackedFile& file, const RegistryView& registry);
+// Returns the versions from which `file` may have grown, the oldest first: that at its path, and those that start as it
+// does.
+std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const RegistryView& registry);
+
+// Such a version describes a skipped file, and `ingest_id` is that of the original.
+inline bool is_copy_version(const FileVersion& version) { return version.omitted_record_count == version.record_count; }
+// Is also true if earlier ingests than the undone one have stored some.
+bool may_have_live_records(const RegistryMatch* match);
+
+// Collects the entries of one write. Its guard must have list_guard_keys of each file.
+class RegistryUpdate {
+ public:
+  explicit RegistryUpdate(const RegistryView& registry) : registry_(registry) {}
+
+  void add_stored_file(const TrackedFile& file, const std::string& ingest_id);
+  // For a `file` whose records the ingest `ingest_id`, which is empty if unknown, has stored from another file.
+  void add_skipped_file(const TrackedFile& file, const std::string& ingest_id);
+  void add_entries(std::vector<RegistryEntry> entries) { entries_.append_range(std::views::as_rvalue(entries)); }
+  // Omits the fields that the cluster's feature version lacks.
+  std::vector<RegistryEntry> take_entries();
+
+ private:
+  const FileVersion* find_latest_version(const TrackedFile& file) const;
+  void set_latest_version(const TrackedFile& file, FileVersion version);
+  void append_to_history(FileVersion version);
+  void add_identity_entries(const TrackedFile& file);
+  void add_path_entry(const TrackedFile& file, FileVersion version);
+
+  const RegistryView& registry_;
+  std::vector<RegistryEntry> entries_;
+  // Both by the first record's checksum.
+  std::map<uint64_t, size_t> latest_indexes_;  // In `entries_`.
+  std::map<uint64_t, uint64_t> history_sizes_;
+};
+
+// Any ingest that stores records of `file`, or another version from its path, changes one of these keys.
+std::vector<RegistryKey> list_guard_keys(const TrackedFile& file, const RegistryView& registry);
+
+}  // namespace tercet
