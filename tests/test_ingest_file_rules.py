@@ -2,12 +2,13 @@
 
 import gzip
 import os
+import shlex
 import subprocess
 
 import pytest
 from support.cluster import TERCET_PROGRAM
 from support.storage import finish_ingest
-from test_add_column import ingest_text, read_rows
+from test_add_column import add_column, ingest_text, read_rows
 from test_ingest_retractions import read_net_values, retract_files
 from test_ingest_skip_stored import Spool, forget_ingests
 
@@ -330,4 +331,41 @@ def test_another_ingest_stores_the_file_between_two_lookups(start_cluster):
     spool.store_new()
     gate.release_thread()
     assert finish_ingest(spool.cluster, process)["skipped_file_count"] == 1
+    assert spool.read_values() == [1, 2]
+
+
+def store_file_and_add_its_field(spool):
+    schema_path = spool.cluster.write_schema({"n": "u64"})
+    ingest_text(spool, "a.csv", "n,site\n1,lyon\n2,lyon\n", "--schema", schema_path)
+    add_column(spool, "site", "string(20)", "new york")
+
+
+def test_a_retraction_needs_the_default_of_an_added_column(spool):
+    store_file_and_add_its_field(spool)
+    for error in (spool.get_error("--retract"), spool.get_error("--retract", "--skip-stored")):
+        options = shlex.split(error.partition("to cancel that file, pass ")[2].partition(", and")[0])
+    spool.run_ingest("--retract", *options)
+    assert read_net_values(spool) == []
+
+
+def test_a_file_that_differs_only_in_an_added_column_is_no_repeat(spool):
+    store_file_and_add_its_field(spool)
+    (spool.directory / "copy.csv.gz").write_bytes(gzip.compress((spool.directory / "a.csv").read_bytes()))
+    assert spool.store_new() == (0, 2)
+    (spool.directory / "b.csv").write_text("n,site\n1,nice\n2,nice\n")
+    assert "only in columns that were added since" in spool.get_error("--skip-stored")
+    ingest_file(spool, "b.csv", "--batch-id", "nice")
+    assert spool.store_new() == (0, 3)
+    assert read_rows(spool) == [(1, "new york"), (1, "nice"), (2, "new york"), (2, "nice")]
+
+
+def test_a_forgotten_batch_is_not_repeated(start_cluster):
+    spool = Spool(start_cluster(2))
+    spool.write_file("a.csv", [1])
+    spool.run_ingest("--batch-id", "monday")
+    forget_ingests(spool.cluster, spool.dataset)
+    assert "beyond the retention limits" in spool.get_error("--batch-id", "monday")
+    assert spool.store_new() == (0, 1)
+    spool.write_file("a.csv", [2])
+    spool.run_ingest("--batch-id", "monday")
     assert spool.read_values() == [1, 2]

@@ -137,7 +137,7 @@ def test_columns_are_added_between_the_versions(spool, step_index):
 
 def test_a_retraction_without_the_default_of_an_added_column_cancels_no_earlier_file(spool):
     add_column(spool, "rack", "i32", -7)
-    ingest_text(spool, "_old.csv", "n,rack\n1,5\n2,5\n3,5\n", "--retract")
+    ingest_text(spool, "_old.csv", "n,rack\n1,5\n2,5\n3,5\n", "--retract", "--batch-id", "other")
     spool.write_file("a.csv", [1, 2, 3, 4])
     assert "has grown" in spool.get_error()
     assert spool.store_new() == (1, 0)

@@ -55,17 +55,19 @@ std::vector<uint64_t> add_negated_records(FileRecords& records, Block& block, co
 std::vector<uint64_t> add_block(TrackedFile& file, Block& block, BlockChecksums checksums, const Schema& schema,
                                 const ChecksumKey& key) {
   add_records(file.records, block.get_row_count(), checksums);
-  bool may_cancel_file =
+  const bool may_cancel_file =
       file.is_retraction() || has_value_in_all_rows(block, file.records.word_count - 1, std::array<Word, 1>{0});
   std::vector<uint64_t> cancelled_checksums;
   if (may_cancel_file) cancelled_checksums = add_negated_records(file.records, block, key);
+  bool has_defaults = true;
   for (FileRecords& records : file.earlier_records | std::views::reverse) {
     EarlierSchemaView view(block, records.word_count);
     add_records(records, block.get_row_count(), compute_block_checksums(view, records.word_count, key));
-    // The records from before a column was added have its default.
-    may_cancel_file = may_cancel_file && has_value_in_all_rows(block, records.word_count - 1,
-                                                               schema.default_values[records.added_column_count]);
-    if (may_cancel_file) add_negated_records(records, block, key);
+    if (!may_cancel_file) continue;
+    add_negated_records(records, block, key);
+    has_defaults &=
+        has_value_in_all_rows(block, records.word_count - 1, schema.default_values[records.added_column_count]);
+    if (!has_defaults) std::atomic_ref(records.omits_values) = true;
   }
   return cancelled_checksums;
 }
@@ -85,7 +87,10 @@ void finish_records(FileRecords& records, const InputReport& report, size_t file
   records.last_checksum = ends.last_checksum;
   records.samples = ends.samples;
   // A sum over only some blocks would depend on their boundaries.
-  if (records.negated_count != records.count) records.negated_count = records.negated_checksum = 0;
+  if (records.negated_count != records.count) {
+    records.negated_count = records.negated_checksum = 0;
+    records.omits_values = false;
+  }
 }
 
 std::string read_unterminated_text(const TrackedFile& file) {

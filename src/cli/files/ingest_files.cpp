@@ -174,7 +174,7 @@ class IngestAttempt {
     while (true) {
       RegistryView registry(cluster_, request_.dataset, request_.replaced_id);
       if (stores_whole_files()) {
-        fetch_latest_versions(selection_.files, registry);
+        check_batch_not_forgotten(selection_.files, registry, request_.batch_id);
       } else {
         check_files_not_grown(selection_.files, registry, fixed_options_, request_.thread_count);
       }

@@ -3,7 +3,9 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "cli/files/file_comparison.h"
 #include "cli/files/version_history.h"
+#include "record/value.h"
 
 namespace tercet {
 namespace {
@@ -149,6 +151,32 @@ bool cancels_successor(const TrackedFile& file, const RegistryView& registry) {
   return false;
 }
 
+void check_retractions_match_schema(std::span<const TrackedFile> files, RegistryView& registry, const Schema& schema) {
+  const auto has_original = [&](const FileRecords& records) {
+    const RegistryKey key = make_content_key(records.count, records.negated_checksum);
+    registry.fetch_entries({&key, 1});
+    return registry.find_entry(key) != nullptr;
+  };
+  for (const TrackedFile& file : files) {
+    if (file.earlier_records.empty() || !file.earlier_records.front().omits_values) continue;
+    for (size_t count = file.records.added_column_count + 1; count-- > 0;) {
+      if (!has_original(file.get_records(count))) continue;
+      if (!file.get_records(count).omits_values) break;
+      std::string options;
+      for (size_t index = count; index < file.records.added_column_count; ++index) {
+        const Column& column = schema.columns[schema.get_original_column_count() + index];
+        const Json value = format_json_value(column.type, schema.default_values[index]);
+        options += format_text(" --set {}={}", column.name, format_json(value));
+      }
+      throw_error(ErrorCode::kInvalidInput,
+                  "{} retracts a file that was stored before `dataset add-column`, but differs from the default in an "
+                  "added column, so nothing is stored; to cancel that file, pass{}, and to store these retractions as "
+                  "they are, {}",
+                  file.input.path, options, kWholeFileRemedy);
+    }
+  }
+}
+
 std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> files, const RegistryView& registry,
                                                    const std::string& ingest_id) {
   std::vector<RegistryEntry> entries;
@@ -160,13 +188,14 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
       for (const RegistryKey& key : list_live_keys(records.make_version(), registry)) entries.push_back({.key = key});
       const auto digest = find_cancelled_digest(records);
       if (!digest) continue;
-      entries.push_back({make_retraction_key(*digest), FileVersion{.added_column_count = file.records.added_column_count,
-                                     .record_count = digest->count,
-                                     .checksum = file.records.negated_checksum,
-                                     .ingest_id = ingest_id,
-                                     .scattered_checksums = file.cancelled_checksums,
-                                     .omitted_record_count = file.stored_record_count,
-                                     .retraction_count = retraction_count}});
+      entries.push_back(
+          {make_retraction_key(*digest), FileVersion{.added_column_count = file.records.added_column_count,
+                                                     .record_count = digest->count,
+                                                     .checksum = file.records.negated_checksum,
+                                                     .ingest_id = ingest_id,
+                                                     .scattered_checksums = file.cancelled_checksums,
+                                                     .omitted_record_count = file.stored_record_count,
+                                                     .retraction_count = retraction_count}});
       if (!logs.contains(count)) logs[count] = read_log(count, registry);
       logs[count].push_back(*digest);
     }

@@ -28,6 +28,9 @@ std::vector<FileVersion> fetch_later_retractions(const FileVersion& version, con
 // Returns whether `file` cancels the next version of a retracted file, and so continues no earlier retraction.
 bool cancels_successor(const TrackedFile& file, const RegistryView& registry);
 
+// Requires that no file retracts one from before a column was added, with other values than that column's default.
+void check_retractions_match_schema(std::span<const TrackedFile> files, RegistryView& registry, const Schema& schema);
+
 std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> files, const RegistryView& registry,
                                                    const std::string& ingest_id);
 

@@ -226,14 +226,40 @@ void fetch_content_entries(std::span<const TrackedFile> files, RegistryView& reg
                          std::ranges::to<std::vector>());
 }
 
+// `view` of `file` has the records of a stored file. If that still exists, they must be equal in the added columns too.
+void check_added_columns_match(const TrackedFile& file, const TrackedFile& view, const RegistryView& registry,
+                               const InputOptions& options, size_t thread_count) {
+  for (const auto& [version, is_undone] : list_predecessors(view, registry)) {
+    const std::string& path = version.value().path;
+    if (version->checksum != view.records.checksum || path == file.input.canonical_path ||
+        !is_local_version(*version, file, path) || !is_unchanged_at_own_path(*version))
+      continue;
+    InputFile input = file.input;
+    input.path = input.canonical_path = path;
+    TrackedFile original(std::move(input), file.is_retraction());
+    DigestingReader reader(options, {&original, 1});
+    reader.read_new_records(thread_count, [&](Block& block) { return reader.compute_checksums(block); });
+    check_input(original.records.checksum == file.records.checksum,
+                "{} differs from the stored file {} only in columns that were added since, so nothing is stored; omit "
+                "it, or if it is another file, {}",
+                file.input.path, path, kWholeFileRemedy);
+    return;
+  }
+}
+
 // Replaces each of `files` that was stored before a column was added by its view of that time.
-void select_stored_views(std::span<TrackedFile> files, RegistryView& registry) {
+void select_stored_views(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options,
+                         size_t thread_count) {
   const std::vector<TrackedFile> views = list_earlier_views(files);
   fetch_content_entries(views, registry);
   const auto untracked_ingest_ids = find_untracked_ingests(views, registry);
   for (TrackedFile& file : files) {
-    for (const TrackedFile& view : file.list_earlier_views()) {
-      if (is_content_stored(view, registry) || untracked_ingest_ids.contains(view.make_content_key())) file = view;
+    if (is_content_stored(file, registry)) continue;
+    for (const TrackedFile& view : file.list_earlier_views() | std::views::reverse) {
+      if (!is_content_stored(view, registry) && !untracked_ingest_ids.contains(view.make_content_key())) continue;
+      check_added_columns_match(file, view, registry, options, thread_count);
+      file = view;
+      break;
     }
   }
 }
@@ -302,7 +328,7 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
   // In this order, a file that another ingest stores meanwhile cannot appear to have grown from its own version.
   fetch_versions(files, registry);
   fetch_content_entries(files, registry);
-  select_stored_views(files, registry);
+  select_stored_views(files, registry, options, thread_count);
   const std::map<RegistryKey, std::string> untracked_ingest_ids = find_untracked_ingests(files, registry);
 
   std::map<RegistryKey, size_t> first_indexes;  // In `new_files`, by content.
@@ -333,6 +359,7 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
       skipped.notes.insert(format_text("{} is skipped, since it has the same {} records as {}", copy.input.path,
                                        copy.records.count, file.input.path));
   }
+  check_retractions_match_schema(files, registry, options.schema.value());
   find_predecessor_retractions(files, registry);
   find_stored_records(files, registry, options, thread_count, skipped.notes);
   return skipped;
@@ -341,6 +368,7 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
 void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options,
                            size_t thread_count) {
   fetch_versions(files, registry);
+  check_retractions_match_schema(files, registry, options.schema.value());
   find_predecessor_retractions(files, registry);
   std::vector<const TrackedFile*> new_files;
   for (TrackedFile& file : files) {
@@ -378,9 +406,22 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
   check_first_rows_are_new(new_files, registry);
 }
 
-void fetch_latest_versions(std::span<TrackedFile> files, RegistryView& registry) {
+void check_batch_not_forgotten(std::span<TrackedFile> files, RegistryView& registry, const std::string& ingest_id) {
   fetch_versions(files, registry, /*includes_history=*/false);
   find_predecessor_retractions(files, registry);
+  if (!registry.has_forgotten_ingests()) return;
+  for (const TrackedFile& file : files) {
+    for (const auto& [version, is_undone] : list_predecessors(file, registry)) {
+      if (version.value().ingest_id != ingest_id || is_undone || !has_same_records(file, *version)) continue;
+      const InputFileDigest digest = file.make_view(version->added_column_count).make_digest();
+      check_input(
+          !registry.fetch_ingested_files({&digest, 1}).empty(),
+          "{} was stored by batch \"{}\", whose ID is beyond the retention limits, so nothing is stored; pass "
+          "--skip-stored instead of --batch-id to store only new files, or another --batch-id to store it twice",
+          file.input.path, ingest_id);
+      return;  // The leader remembers the ID, and compares the records.
+    }
+  }
 }
 
 void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,

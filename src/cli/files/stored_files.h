@@ -24,8 +24,8 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
 // Requires that none of `files`, whose `records` are set, has grown from a file whose records the dataset has.
 void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options,
                            size_t thread_count);
-// Only fetches what list_new_entries needs, for an ingest that stores the whole files anyway.
-void fetch_latest_versions(std::span<TrackedFile> files, RegistryView& registry);
+// For an ingest that stores the whole files anyway. Requires that it repeats no forgotten one with the same ID.
+void check_batch_not_forgotten(std::span<TrackedFile> files, RegistryView& registry, const std::string& ingest_id);
 // Requires that replacing the ingest `replaced_id` by `files` neither removes other files nor stores rows twice. It
 // follows one of the two functions above.
 void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,

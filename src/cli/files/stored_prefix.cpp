@@ -8,12 +8,6 @@
 namespace tercet {
 namespace {
 
-// Compares the bytes, since a hard link or `chmod` changes the status.
-bool is_unchanged_at_own_path(const FileVersion& version) {
-  const std::optional<FileStatus> status = read_file_status(version.path);
-  return status && status->size == version.size && hash_file_sample(version.path, version.size) == version.sample_hash;
-}
-
 bool have_same_origin(const FileVersion& left, const FileVersion& right) {
   return (!left.path.empty() && left.path == right.path) ||
          (left.inode_hash != 0 && left.inode_hash == right.inode_hash);
@@ -62,7 +56,8 @@ bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version,
   std::map<uint32_t, std::set<uint64_t>> checksums;  // By added_column_count.
   for (const FileVersion& version : retractions)
     checksums[version.added_column_count].insert_range(version.scattered_checksums);
-  for (auto& [count, values] : checksums) values = select_present_checksums(file.make_view(count), record_count, values, options);
+  for (auto& [count, values] : checksums)
+    values = select_present_checksums(file.make_view(count), record_count, values, options);
   std::erase_if(retractions, [&](const FileVersion& version) {
     return std::ranges::none_of(version.scattered_checksums, [&](uint64_t checksum) {
       return checksums.at(version.added_column_count).contains(checksum);
@@ -74,7 +69,8 @@ bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version,
 }  // namespace
 
 bool StoredPrefix::is_removed() const {
-  return is_removal_exact && !removed_ranges.empty() && removed_ranges[0] == std::pair(uint64_t{0}, version.record_count);
+  return is_removal_exact && !removed_ranges.empty() &&
+         removed_ranges[0] == std::pair(uint64_t{0}, version.record_count);
 }
 
 StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const RegistryMatch> matches,
@@ -113,7 +109,8 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
       prefix.removed_ranges.emplace_back(end_index, version->omitted_record_count);
     end_index = std::max(end_index, version->record_count);
   }
-  if (end_index < prefix.version.record_count) prefix.removed_ranges.emplace_back(end_index, prefix.version.record_count);
+  if (end_index < prefix.version.record_count)
+    prefix.removed_ranges.emplace_back(end_index, prefix.version.record_count);
   if (prefix.removed_ranges.empty() && may_be_retracted(file, *first_version, end_index, registry, options)) {
     prefix.removed_ranges.emplace_back(0, end_index);
     prefix.is_removal_exact = false;
@@ -128,11 +125,12 @@ void check_prefix_can_be_omitted(const TrackedFile& file, const StoredPrefix& pr
   if (prefix.is_removed()) refuse_removed_prefix(file, version, prefix.is_retracted);
   if (prefix.may_be_of_other_file) refuse_longer_file(file, version, version.path);
   if (prefix.removed_ranges.empty()) return;
-  check_input(prefix.is_removal_exact,
-              "{0} has grown: its first {1} records were stored by {2}, but some or all of them were undone or retracted "
-              "since, so nothing is stored; if all those batches were undone or retracted, {3}, and to store only the "
-              "later rows, delete the first {1} from it and pass --store-rewritten",
-              file.input.path, version.record_count, describe_ingests(version), kWholeFileRemedy);
+  check_input(
+      prefix.is_removal_exact,
+      "{0} has grown: its first {1} records were stored by {2}, but some or all of them were undone or retracted "
+      "since, so nothing is stored; if all those batches were undone or retracted, {3}, and to store only the "
+      "later rows, delete the first {1} from it and pass --store-rewritten",
+      file.input.path, version.record_count, describe_ingests(version), kWholeFileRemedy);
   std::vector<std::string> ranges;
   ranges.reserve(prefix.removed_ranges.size());
   for (const auto& [begin, end] : prefix.removed_ranges) ranges.push_back(format_text("{} to {}", begin + 1, end));

@@ -112,6 +112,10 @@ uint64_t hash_file_sample(const std::string& path, uint64_t size) {
 
 RegistryKey make_text_sizes_key() { return hash_key_text("text sizes"); }
 
+RegistryKey make_content_key(uint64_t record_count, uint64_t checksum) {
+  return hash_key_text(format_text("content {} {}", record_count, checksum));
+}
+
 RegistryKey make_device_names_key() { return hash_key_text("device names"); }
 
 TrackedFile::TrackedFile(InputFile file, bool is_retraction)
@@ -125,9 +129,7 @@ TrackedFile::TrackedFile(InputFile file, bool is_retraction)
 RegistryKey TrackedFile::make_status_key() const {
   return hash_key_text(format_text("status {} {}", status.value().hash, identity));
 }
-RegistryKey TrackedFile::make_content_key() const {
-  return hash_key_text(format_text("content {} {}", records.count, records.checksum));
-}
+RegistryKey TrackedFile::make_content_key() const { return tercet::make_content_key(records.count, records.checksum); }
 RegistryKey TrackedFile::make_path_key() const { return hash_key_text("path " + identity); }
 RegistryKey TrackedFile::make_first_record_key() const {
   return hash_key_text(format_text("first {}", records.first_checksum));

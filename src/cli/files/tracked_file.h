@@ -24,8 +24,9 @@ struct FileRecords {
   // Of the records with the opposite signs. Both are 0 unless the file may cancel another.
   uint64_t negated_count = 0;
   uint64_t negated_checksum = 0;
+  bool omits_values = false;  // A negated record differs from the default in a column that this schema lacks.
 
-  bool may_cancel_file() const { return negated_count > 0; }
+  bool may_cancel_file() const { return negated_count > 0 && !omits_values; }
   FileVersion make_version() const;  // Has only the fields that depend on the records.
   bool operator==(const FileRecords&) const = default;
 };
@@ -54,6 +55,7 @@ uint64_t hash_file_sample(const std::string& path, uint64_t size);
 
 // The `record_samples` of this key's version are the sizes of the texts of all TrackedFile::make_text_key.
 RegistryKey make_text_sizes_key();
+RegistryKey make_content_key(uint64_t record_count, uint64_t checksum);
 // Each ingest that compares device names with its dataset's writes this key, and has it in its guard.
 RegistryKey make_device_names_key();
 

@@ -79,6 +79,11 @@ bool is_local_version(const FileVersion& version, const TrackedFile& file, const
   return version.inode_hash == file.status.value().inode_hash || version.directory_hash == hash_parent_inode(path);
 }
 
+bool is_unchanged_at_own_path(const FileVersion& version) {
+  const std::optional<FileStatus> status = read_file_status(version.path);
+  return status && status->size == version.size && hash_file_sample(version.path, version.size) == version.sample_hash;
+}
+
 const RegistryMatch* find_path_version(const TrackedFile& file, const RegistryView& registry) {
   return file.status ? registry.find_entry(select_path_key(file, registry)) : nullptr;
 }
@@ -139,7 +144,8 @@ void RegistryUpdate::set_latest_version(const TrackedFile& file, FileVersion ver
 
 void RegistryUpdate::append_to_history(FileVersion version) {
   const uint64_t first_checksum = version.first_record_checksum;
-  uint64_t& size = history_sizes_.try_emplace(first_checksum, get_history_size(first_checksum, registry_)).first->second;
+  uint64_t& size =
+      history_sizes_.try_emplace(first_checksum, get_history_size(first_checksum, registry_)).first->second;
   if (is_copy_version(version) && size >= kMaxHistorySizeForCopies) return;
   entries_.push_back({make_history_key(first_checksum, size++), std::move(version)});
 }

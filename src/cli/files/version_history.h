@@ -14,6 +14,8 @@ void fetch_versions(std::span<const TrackedFile> files, RegistryView& registry, 
 
 // Returns whether `version`, whose file was at `path`, was read from a file system that this client sees.
 bool is_local_version(const FileVersion& version, const TrackedFile& file, const std::string& path);
+// Compares the bytes, since a hard link or `chmod` changes the status.
+bool is_unchanged_at_own_path(const FileVersion& version);
 // Returns the last version that was stored from the path of `file` on its host, or null.
 const RegistryMatch* find_path_version(const TrackedFile& file, const RegistryView& registry);
 // Returns the versions from which `file` may have grown, the oldest first: that at its path, and those that start as it
