@@ -369,3 +369,14 @@ def test_a_forgotten_batch_is_not_repeated(start_cluster):
     spool.write_file("a.csv", [2])
     spool.run_ingest("--batch-id", "monday")
     assert spool.read_values() == [1, 2]
+
+
+def test_a_row_is_corrected_in_the_later_part_of_a_log(spool):
+    for values in ([1, 2], [1, 2, 99], [1, 2, 99, 4]):
+        store_version(spool, "a.csv", values)
+    spool.write_file("a.csv", [1, 2, 3, 4])
+    assert "earlier version with --retract" in spool.get_error("--skip-stored")
+    retract_files(spool, {"x": [1, 2, 99, 4]})
+    spool.run_ingest()
+    store_version(spool, "a.csv", [1, 2, 3, 4, 5])
+    assert read_net_values(spool) == [1, 2, 3, 4, 5]

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import select
 import shutil
 import subprocess
 from pathlib import Path
@@ -19,6 +20,11 @@ FOLLOW = ["--follow", "--interval", 0.2]
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
     return start_module_cluster()
+
+
+def read_first_line(pipe):
+    wait_until(lambda: select.select([pipe], [], [], 0)[0], "the follower prints a line")
+    return pipe.readline()
 
 
 def wait_for_records(spool, record_count):
@@ -52,7 +58,7 @@ def test_the_interval_starts_when_the_follower_sees_a_file(cluster):
     wait_until(lambda: spool.write_file("_clock.csv", []).stat().st_ctime > path.stat().st_ctime + 2, "the file is old")
     start_time = spool.write_file("_clock.csv", []).stat().st_ctime
     follower = spool.start_ingest("--follow", "--interval", 2)
-    follower.stdout.readline()
+    read_first_line(follower.stdout)
     assert spool.write_file("_clock.csv", []).stat().st_ctime - start_time > 1.9
     stop_follower(spool, follower)
     assert spool.read_values() == [1]
@@ -158,9 +164,8 @@ def test_a_follower_starts_before_its_cluster_and_outlasts_a_restore(start_clust
     subprocess.run(["cp", "-aLT", cluster.cluster_directory, tmp_path / "backup"], check=True)
     spool.write_file("b.csv", [2])
     follower = spool.start_ingest(*FOLLOW)
-    assert "the cluster is stopped" in follower.stderr.readline()
+    assert "the cluster is stopped" in read_first_line(follower.stderr)
     cluster.run_command("cluster", "up")
-    wait_for_metrics(spool, followers=1, follower_backlog_files=0)
     wait_for_records(spool, 2)
     cluster.run_command("cluster", "down")
     shutil.rmtree(cluster.cluster_directory)

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from test_add_column import add_column
 from test_ingest_follow import stop_follower
+from test_ingest_follow_faults import read_first_line
 from test_ingest_retractions import retract_files
 from test_ingest_skip_stored import Spool
 
@@ -88,7 +89,7 @@ class SpoolModel:
 
     def run_follower(self):
         follower = self.spool.start_ingest("--follow", "--interval", 0.1)
-        receipt = json.loads(follower.stdout.readline())
+        receipt = json.loads(read_first_line(follower.stdout))
         lines = stop_follower(self.spool, follower).stderr.splitlines()
         paths = [Path(line.partition("bad file: ")[2].split()[0]) for line in lines if "bad file: " in line]
         refused_paths = {path: read_file_values(path) for path in paths}

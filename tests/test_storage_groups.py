@@ -177,7 +177,9 @@ def test_index_on_the_workers_remembers_ingests_through_damage_and_recovery(star
     assert_dataset_equals(cluster, "t", tables.values())
     configure_storage(cluster, batch_retention_seconds=1)
     wait_until(lambda: cluster.run_json("dataset", "describe", "t")["batch_count"] == 0, "the ingests are forgotten")
-    assert not ingest_rows(cluster, "t", tables[1], "--batch-id", 1)["duplicate"]
+    error = ingest_rows(cluster, "t", tables[1], "--batch-id", 1, expected_status=2)["error"]
+    assert "beyond the retention limits" in error["message"]
+    assert not ingest_rows(cluster, "t", tables[2], "--batch-id", 1)["duplicate"]
     cluster.run_command("dataset", "drop", "t")  # The shards hold the file registry until then.
     wait_until(lambda: not list_shard_files("*"), "the shards are deleted")
 

@@ -143,12 +143,11 @@ class Follower {
     }
   }
 
-  // Files without records create no dataset.
-  void write_marker(bool has_records) {
+  void write_marker() {
     check_history();
     RegistryView registry(context_.get_cluster(), request_.dataset);
     registry.fetch_entries({&marker_key_, 1});
-    if (registry.get_position().created_sequence == 0 && !has_records) return;
+    if (registry.get_position().created_sequence == 0) return;  // Files without records create no dataset.
     const uint64_t marker = generate_random_bits();
     registry.write_entries(std::array{RegistryEntry{marker_key_, FileVersion{.checksum = marker}}});
     marker_ = marker;
@@ -196,13 +195,17 @@ class Follower {
     send_report();
     request_.listed_files.emplace();
     for (const FollowedFile* file : files) request_.listed_files->push_back(file->track_file(is_retraction_));
-    const IngestOutcome outcome = ingest_files(context_.get_cluster(), request_, resolve_options_);
-    if (outcome.receipt) {
-      print_receipt_(outcome);
-    } else {
-      for (const std::string& note : outcome.report.notes) print_diagnostic("note: " + note);
+    // The marker covers only the files that are still stored after it was written.
+    for (bool has_marker = false;; has_marker = true) {
+      const IngestOutcome outcome = ingest_files(context_.get_cluster(), request_, resolve_options_);
+      if (outcome.receipt) {
+        print_receipt_(outcome);
+      } else {
+        for (const std::string& note : outcome.report.notes) print_diagnostic("note: " + note);
+        if (has_marker) break;
+      }
+      write_marker();
     }
-    write_marker(outcome.receipt.has_value());
     for (FollowedFile* file : files) file->state = FileState::kStored;
   }
 

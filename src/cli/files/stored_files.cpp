@@ -71,7 +71,7 @@ std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<cons
                                                const InputOptions& options, size_t thread_count) {
   const std::vector<RegistryMatch> matches = list_stored_prefixes(file, predecessors, registry, options);
   std::optional<StoredPrefix> prefix;
-  if (!matches.empty()) prefix = describe_stored_prefix(file, matches, registry, options);
+  if (!matches.empty()) prefix = describe_stored_prefix(file, predecessors, matches, registry, options);
   // An edit can follow the rows of an earlier version.
   const RegistryMatch* previous = find_path_version(file, registry);
   if (may_have_live_records(previous) && previous->version->added_column_count <= file.records.added_column_count) {
@@ -80,7 +80,7 @@ std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<cons
         matches, version.checksum, [](const RegistryMatch& match) { return match.version.value().checksum; });
     if (!is_matched && !has_same_records(file, version) && !is_retracted(version, registry))
       check_file_not_edited(file, version, options, thread_count);
-    // The user has declared it a new file, or it has none of the rows that followed `prefix`.
+    // With --store-rewritten, it is a new file, and not the growth of an earlier version.
     if (!is_matched && prefix && version.record_count > prefix->version.record_count &&
         version.first_record_checksum == prefix->version.first_record_checksum && options.stores_rewritten_files)
       return std::nullopt;

@@ -73,25 +73,39 @@ bool StoredPrefix::is_removed() const {
          removed_ranges[0] == std::pair(uint64_t{0}, version.record_count);
 }
 
-StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const RegistryMatch> matches,
-                                    RegistryView& registry, const InputOptions& options) {
+StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
+                                    std::span<const RegistryMatch> matches, RegistryView& registry,
+                                    const InputOptions& options) {
   StoredPrefix prefix{.version = matches.front().version.value()};
   const FileVersion* removed_version = nullptr;  // The longest since the file was last stored in full.
   std::vector<const FileVersion*> live_versions;
-  for (const RegistryMatch& match : matches) {
+  const auto add_removed_version = [&](const FileVersion& version) {
+    if (removed_version == nullptr || version.record_count >= removed_version->record_count) removed_version = &version;
+  };
+  const std::set<uint64_t> matched_checksums(std::from_range, matches | std::views::transform([](const auto& match) {
+                                                                return match.version.value().checksum;
+                                                              }));
+  for (const RegistryMatch& match : predecessors) {
     const FileVersion& version = match.version.value();
+    const bool is_matched = matched_checksums.contains(version.checksum);
     if (is_copy_version(version)) continue;
-    if (!match.is_undone && !is_retracted(version, registry)) {
+    if (!match.is_undone && is_retracted(version, registry)) {
+      // The retraction of a grown file also cancels its earlier versions, with which `file` may still start.
+      std::erase_if(live_versions, [&](const FileVersion* live) {
+        const bool is_cancelled = live->record_count <= version.record_count &&
+                                  (is_matched || (version.is_appended && have_same_origin(*live, version)));
+        if (is_cancelled) add_removed_version(*live);
+        prefix.is_retracted |= is_cancelled;
+        return is_cancelled;
+      });
+      if (is_matched) add_removed_version(version);
+      prefix.is_retracted |= is_matched;
+    } else if (is_matched && match.is_undone) {
+      add_removed_version(version);
+      prefix.is_removal_exact &= !version.is_appended || version.omitted_record_count > 0;
+    } else if (is_matched) {
       if (!version.is_appended) removed_version = nullptr, prefix.is_removal_exact = true, prefix.is_retracted = false;
       live_versions.push_back(&version);
-      continue;
-    }
-    if (removed_version == nullptr || version.record_count >= removed_version->record_count) removed_version = &version;
-    if (match.is_undone) {
-      prefix.is_removal_exact &= !version.is_appended || version.omitted_record_count > 0;
-    } else {
-      prefix.is_retracted = true;
-      std::erase_if(live_versions, [&](const FileVersion* live) { return live->record_count <= version.record_count; });
     }
   }
   prefix.version = removed_version != nullptr ? *removed_version

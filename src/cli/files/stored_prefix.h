@@ -17,9 +17,11 @@ struct StoredPrefix {
   bool is_removed() const;  // The dataset has none of the records.
 };
 
-// `matches` are the result of list_stored_prefixes, and are not empty. Their retractions must be fetched.
-StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const RegistryMatch> matches,
-                                    RegistryView& registry, const InputOptions& options);
+// `matches` are the result of list_stored_prefixes for `predecessors`, whose retractions must be fetched. They are not
+// empty.
+StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
+                                    std::span<const RegistryMatch> matches, RegistryView& registry,
+                                    const InputOptions& options);
 
 // Requires that the dataset has all records of `prefix`, and that they are those of `file`.
 void check_prefix_can_be_omitted(const TrackedFile& file, const StoredPrefix& prefix);
