@@ -10,6 +10,8 @@ even for a dataset that expiry keeps at a constant size: IDs are arbitrary strin
 a filter with false positives would discard new ingests. `batch_retention_seconds` and `batch_retention_count` raise the
 limits, at about 300 bytes on five workers per ingest.
 
+Since 0.4.1, the file registry refuses such a repeat of files; see `files-with-two-meanings.md`.
+
 **Related bugs.** A wrong clock could end the period early; see `wrong-clock-ends-retention.md`. `--retract` of a file
 that 0.1.0 converted differently retracts other records; the changelog says to use `dataset undo`.
 

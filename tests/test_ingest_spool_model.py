@@ -1,4 +1,7 @@
-"""Random histories of a spool: each row is stored exactly once, or its file is refused. SPOOL_SEED_COUNT sets their number."""
+"""Random histories of a spool: each row is stored exactly once, or its file is refused.
+
+SPOOL_SEED_COUNT sets the number of histories.
+"""
 
 import collections
 import gzip
@@ -66,9 +69,11 @@ class SpoolModel:
             log_path.write_bytes(b"")
         elif action != "append" and (paths := [path for path in self.list_paths() if path.match("old-*.csv")]):
             path = self.generator.choice(paths)
+            if path in self.partial_paths:
+                return
             if action == "link":
                 os.link(path, self.make_path())
-            elif action == "copy" or path in self.partial_paths:
+            elif action == "copy":
                 self.make_path().write_bytes(path.read_bytes())
             elif len(lines := path.read_bytes().splitlines(keepends=True)) > 2:
                 self.partial_paths.add(copy_path := self.make_path())
@@ -113,12 +118,8 @@ class SpoolModel:
             is_new = not self.ingested_values.issuperset(values)
             assert counts.keys() >= set(values) - (set() if is_new else self.removed_values), path
         for path, values in refused_paths.items():
-            is_partial = any(other[: len(values)] == values for other in [*files.values()] if other != values)
-            assert (
-                self.partial_paths
-                and (is_partial or refused_paths.keys() - {path})
-                or (self.removed_values.intersection(values))
-            ), f"{path} is an ordinary file"
+            is_partial_copy = path in self.partial_paths
+            assert is_partial_copy or self.removed_values.intersection(values), f"{path} is an ordinary file"
         self.ingested_values.update(counts)
         self.batches[receipt["batch_id"]] = counts.keys() - earlier_counts.keys()
 

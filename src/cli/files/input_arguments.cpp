@@ -52,7 +52,7 @@ void add_input_options(CLI::App& command, InputArguments& arguments) {
   add_choice(command, "--device-names", input.removes_domains, {{"short", true}, {"exact", false}},
              "Store the names in LLDP tables in lower case without their domain, or as written");
   command.add_option("--timezone", values.timezone,
-                     "Zone of times without an offset, such as Europe/Paris or +05:30; the dataset remembers it");
+                     "Zone of times without an offset, such as Europe/Paris or +05:30; a new dataset remembers it");
   add_choice(command, "--repeated-hour", values.repeated_hour,
              {{"first", std::chrono::choose::earliest}, {"second", std::chrono::choose::latest}},
              "Meaning of a local time that occurs twice");
