@@ -328,7 +328,7 @@ def test_another_ingest_stores_the_file_between_two_lookups(start_cluster):
     spool = Spool(start_cluster(2))
     spool.write_file("a.csv", [1, 2])
     process, gate = spool.start_blocked_ingest("ingest.before_version_lookup", "--skip-stored")
-    spool.store_new()
+    ingest_file(spool, spool.write_file("_copy.csv", [1, 2]).name)
     gate.release_thread()
     assert finish_ingest(spool.cluster, process)["skipped_file_count"] == 1
     assert spool.read_values() == [1, 2]

@@ -195,10 +195,10 @@ std::optional<FileVersion> find_untracked_prefix(TrackedFile& file, RegistryView
   const std::vector<UntrackedPrefix> retractions =
       list_untracked_prefixes(file, untracked_files, options, /*is_negated=*/true);
   for (const auto& [stored_file, checksum] : prefixes | std::views::reverse) {
-    const FileVersion version{.added_column_count = file.records.added_column_count,
-                              .record_count = stored_file->digest.record_count,
-                              .checksum = checksum,
-                              .ingest_id = stored_file->ingest_id};
+    FileVersion version{.added_column_count = file.records.added_column_count,
+                        .record_count = stored_file->digest.record_count,
+                        .checksum = checksum,
+                        .ingest_id = stored_file->ingest_id};
     fetch_retractions({&version, 1}, registry);
     std::vector<std::string> retraction_ids = list_live_ingest_ids(retractions, version.record_count);
     const std::vector<std::string> tracked_ids = list_retraction_ids(version, registry);
