@@ -11,4 +11,4 @@ repeat.
 
 **Cost.** None.
 
-**Test.** `test_a_parquet_file_is_read_again_after_one_read_error`.
+**Test.** `test_a_parquet_file_is_read_again_after_one_read_error` in `tests/test_open_follower.py`.
