@@ -13,4 +13,4 @@ opposite order.
 
 **Test.** `test_skip_stored_detects_a_commit_with_the_previous_schema` in `tests/test_open_core_finds.py`.
 
-**Status.** Open.
+**Fix.** An ingest with a batch ID has a guard too, so `may_miss_repeat` makes it start again with the current schema.

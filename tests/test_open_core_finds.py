@@ -23,7 +23,6 @@ def get_record_count(cluster):
     return cluster.run_json("dataset", "describe", "t")["record_count"]
 
 
-@mark_open_bug("added-column-defeats-skip-stored")
 def test_skip_stored_detects_a_commit_with_the_previous_schema(start_cluster):
     cluster = start_cluster()
     ingest_rows(cluster, "t", generate_rows(1, seed=1))
