@@ -219,6 +219,27 @@ def test_other_table_formats_are_refused_until_exported(cluster, format_name, ma
     assert read_values(cluster, cluster.write_table(pq.read_table(path))) == [3, 4]
 
 
+@pytest.mark.parametrize(
+    ("format_name", "name"),
+    [
+        ("DuckLake", "main/t/ducklake-0196f1a2-7c3e-7d11-8a55-1c2d3e4f5a6b.parquet"),
+        ("transactional Hive", "base_0000005_v0000031/000000_0"),
+        ("transactional Hive", "day=1/delta_0000001_0000001_0000/000000_0"),
+        ("transactional Hive", "delta_0000001_0000001/4d4a-9f00_1_data.0.parq"),
+    ],
+)
+def test_a_table_whose_log_is_in_a_database_is_refused(cluster, format_name, name):
+    directory = cluster.create_path()
+    path = write_values(directory / name, [3, 4])
+    for argument in (directory, path, create_link(cluster, path).parent):
+        assert f"the {format_name} table" in read_error(cluster, argument)
+
+
+@pytest.mark.parametrize("name", ["base_20260105/0.parquet", "flows/000000_0", "ducklake-export.parquet"])
+def test_a_similar_name_is_no_table(cluster, name):
+    assert read_values(cluster, write_values(cluster.create_path() / name, [3, 4])) == [3, 4]
+
+
 @pytest.mark.parametrize("row_counts", [(1, 1), (1, 50_000), (50_000, 1), (0, 9), (9, 0), (5, 500, 300_000)])
 def test_concatenated_parquet_files_are_refused(cluster, row_counts):
     paths = [write_values(cluster.create_path() / "0.parquet", range(count)) for count in row_counts]

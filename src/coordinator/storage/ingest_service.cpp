@@ -36,8 +36,10 @@ bool is_upload_lost(ReplicaMap& replicas, const UploadedGroup& uploaded) {
 bool may_miss_repeat(const Dataset& dataset, const CommitUploadRequest& request) {
   if (dataset.schema == request.ingest.schema) return false;
   const std::vector<IngestRecord>& ingests = dataset.ingests.recent_ingests;
-  return !request.conditions.guard.keys.empty() || (!request.ingest.has_explicit_id && !ingests.empty() &&
-                                                    ingests.back().sequence > dataset.column_sequences.back());
+  // Release 0.4.0 recorded no sequences for the added columns of a re-created dataset.
+  const uint64_t column_sequence = dataset.column_sequences.empty() ? 0 : dataset.column_sequences.back();
+  return !request.conditions.guard.keys.empty() ||
+         (!request.ingest.has_explicit_id && !ingests.empty() && ingests.back().sequence > column_sequence);
 }
 
 // Other ingests rely on the dataset's zone, so only its first ingest, or the replacement of that one, sets it.

@@ -1,6 +1,7 @@
 #include "formats/input/table_formats.h"
 
 #include <algorithm>
+#include <regex>
 
 #include "base/error.h"
 #include "formats/input/input_paths.h"
@@ -32,6 +33,20 @@ bool has_commit_markers(const Path& directory) {
     const std::string prefix = name.substr(0, name.find_last_not_of("0123456789") + 1);
     return prefix != name && (prefix == "_started_" || prefix == "_committed_");
   });
+}
+
+// Returns the format whose writer names a file like `path`, or an empty name. These formats keep their log in a
+// database.
+std::string_view detect_format_by_path(const Path& path) {
+  static const std::regex kDuckLakeFile("ducklake-[0-9a-f-]{36}(-delete)?[.]parquet");
+  static const std::regex kHiveDirectory("(base|(delete_)?delta_[0-9]{7,})_[0-9]{7,}(_[0-9]{4})?(_v[0-9]{7,})?");
+  static const std::regex kHiveFile(
+      "[0-9]{6}_[0-9]+(_copy_[0-9]+)?|.*_data[.][0-9]+[.]parq");  // The latter is Impala's.
+  if (std::regex_match(path.filename().native(), kDuckLakeFile)) return "DuckLake";
+  if (std::regex_match(path.parent_path().filename().native(), kHiveDirectory) &&
+      std::regex_match(path.filename().native(), kHiveFile))
+    return "transactional Hive";
+  return {};
 }
 
 }  // namespace
@@ -82,6 +97,8 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
     if (table == nullptr) {
       if (plain_directories_.insert(path.parent_path()).second && has_commit_markers(path.parent_path()))
         refuse_table({path.parent_path(), "Databricks"}, "its files can have replaced or uncommitted rows");
+      if (const std::string_view format_name = detect_format_by_path(path); !format_name.empty())
+        refuse_table({path.parent_path(), format_name}, "its files can have deleted, replaced or uncommitted rows");
       continue;
     }
     const DeltaSnapshot& snapshot = load_snapshot(*table);
