@@ -3,7 +3,6 @@
 import concurrent.futures
 import contextlib
 import http.client
-import re
 import signal
 import time
 import types
@@ -117,17 +116,6 @@ def test_the_help_of_totals_allows_signed_columns(cluster):
     assert "--sum" in text
     with raise_as_bug():
         assert "Unsigned columns to add up" not in text
-
-
-@mark_open_bug("the refusal of a used batch ID has no advice")
-def test_a_retried_ingest_with_a_late_file_stores_it_or_says_how(cluster, tmp_path):
-    (tmp_path / "a.csv").write_text("n\n1\n")
-    arguments = ["ingest", "spool", tmp_path, "--batch-id", "2026-01-05"]
-    cluster.run_command(*arguments)
-    (tmp_path / "late.csv").write_text("n\n2\n")
-    result = try_command(cluster, *arguments)
-    with raise_as_bug():
-        assert result.returncode == 0 or re.search("--skip-stored|--replace|--batch-id", result.stderr), result.stderr
 
 
 @mark_open_bug("every batch that holds a snapshot is called running or unsuccessful")

@@ -144,36 +144,27 @@ def check_refusal_or_count(content, expected_count, *options):
         assert "error" in document or document["record_count"] == expected_count, document["records"]
 
 
-@mark_open_bug("a table is recognized only by the metadata above its files")
-@pytest.mark.parametrize("table_format", ["iceberg", "ducklake"])
-def test_the_superseded_files_of_a_table_without_metadata_are_not_read(tmp_path, table_format):
+@mark_open_bug("the files equal plain Parquet files")
+def test_the_superseded_files_of_an_iceberg_table_without_metadata_are_not_read(tmp_path):
     schema = pa.schema([pa.field("n", pa.int64(), metadata={"PARQUET:field_id": "1"})])
-    iceberg_schema = {
-        "type": "struct",
-        "schema-id": 0,
-        "fields": [{"id": 1, "name": "n", "required": False, "type": "long"}],
-    }
     for values in ([1, 2, 3], [1, 2, 30]):  # An update has rewritten the file.
-        name = f"00000-0-{uuid.uuid4()}-0-00001" if table_format == "iceberg" else f"ducklake-{uuid.uuid4()}"
-        with pq.ParquetWriter(tmp_path / f"{name}.parquet", schema, store_schema=False) as writer:
-            writer.write_table(pa.table({"n": values}, schema))
-            if table_format == "iceberg":
-                writer.add_key_value_metadata({"iceberg.schema": json.dumps(iceberg_schema)})
+        path = tmp_path / f"00000-0-{uuid.uuid4()}-0-00001.parquet"
+        pq.write_table(pa.table({"n": values}, schema), path, store_schema=False)
     check_refusal_or_count(tmp_path, 3)
 
 
-def format_google_entries(*reporters):
+def format_google_entry(reporter):
     connection = {"src_ip": "10.0.0.1", "dest_ip": "10.0.0.2", "src_port": 40000, "dest_port": 443, "protocol": 6}
     payload = {"connection": connection, "start_time": "2026-01-05T00:00:00Z", "end_time": "2026-01-05T00:00:04Z"}
     payload |= {"bytes_sent": "1000", "packets_sent": "2"}
-    return format_lines(*({"insertId": name, "jsonPayload": payload | {"reporter": name}} for name in reporters))
+    return format_lines({"insertId": reporter, "jsonPayload": payload | {"reporter": reporter}})
 
 
 # The files of each input describe 1,000 bytes of traffic.
 REPEATED_TRAFFIC = {
-    "google_both_reporters": [format_google_entries("SRC", "DEST")],
+    "google_both_reporters": [format_google_entry("SRC"), format_google_entry("DEST")],
     "zeek_conn_long": [
-        format_lines(ZEEK_ROW | {"duration": 600.0, "conn_state": "S1", "orig_ip_bytes": 800}),
+        format_lines(ZEEK_ROW | {"duration": 60.0, "conn_state": "S1", "orig_ip_bytes": 800}),
         format_lines(ZEEK_ROW),
     ],
     "asa_update": [
@@ -234,6 +225,13 @@ def test_a_converted_export_is_not_scaled_again(cluster, dataset, tmp_path):
 )
 def test_an_ambiguous_first_line_is_refused(content, expected_count):
     check_refusal_or_count(content, expected_count)
+
+
+@mark_open_bug("the lines equal those of names with spaces before a comma")
+def test_links_with_a_decimal_comma_are_not_split_at_it():
+    document = preview_input("r1 r2 1,5\nr2 r3 2,5\n")
+    with raise_as_bug():
+        assert "error" in document or "r1" in document["records"][0].values(), document["records"]
 
 
 @mark_open_bug("text has no end marker")

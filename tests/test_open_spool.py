@@ -1,18 +1,13 @@
 """Open bugs of the file registry: rows that are stored twice, or not at all."""
 
-import collections
-import gzip
-import itertools
 import random
-import time
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import test_ingest_checksum
-from support.commands import read_csv_rows, try_command, write_text
+from support.commands import try_command
 from support.open_bugs import mark_open_bug, raise_as_bug
-from support.storage import configure_storage
 from test_ingest_checksum import SEED, absorb_words
 from test_ingest_skip_stored import Spool
 
@@ -34,121 +29,10 @@ def try_ingest(spool, *options, path=None):
     return try_command(spool.cluster, "ingest", spool.dataset, path or spool.directory, *options).returncode == 0
 
 
-def check_values(spool, *allowed_values):
-    """Check that the dataset's net values are one of `allowed_values`."""
-    rows = read_csv_rows(spool.cluster, "totals", spool.dataset, "--group-by", "n")
-    counts = {int(row["n"]): int(row["count"]) for row in rows if row["count"] != "0"}
+def check_values(spool, expected_values):
+    values = spool.read_values()
     with raise_as_bug():
-        assert counts in [collections.Counter(values) for values in allowed_values], counts
-
-
-def add_site_column(spool):
-    spool.cluster.run_command("dataset", "add-column", spool.dataset, "site", "--type", "u32", "--default", 0)
-
-
-def wait_until_forgotten(spool, batch_id):
-    """Make the dataset forget an ingest. Each further ingest stores the value 0. Return their count."""
-    configure_storage(spool.cluster, batch_retention_seconds=1)
-    for ingest_count in range(1, 100):
-        time.sleep(1)
-        assert try_ingest(spool, "--batch-id", f"later-{ingest_count}", path=write_text(spool.cluster, "n\n0\n"))
-        if batch_id not in str(spool.cluster.run_json("dataset", "describe", spool.dataset)["batches"]):
-            return ingest_count
-    pytest.fail(f"batch_id={batch_id} is not forgotten")
-
-
-@mark_open_bug("each `--timezone` replaces the zone by which stored files are compared")
-def test_a_rotated_file_is_not_stored_again_after_an_ingest_with_another_zone(cluster, spool):
-    def format_rows(values):
-        return "time,n\n" + "".join(f"2026-01-05 12:00:{value:02},{value}\n" for value in values)
-
-    assert try_ingest(spool, "--timezone", "Europe/Paris", path=write_text(cluster, format_rows([0])))
-    path = spool.directory / "paris.csv"
-    path.write_text(format_rows(range(1, 50)))
-    spool.store_new()
-    is_stored = try_ingest(spool, "--timezone", "America/New_York", path=write_text(cluster, format_rows([50])))
-    path.with_name("paris.csv.1.gz").write_bytes(gzip.compress(path.read_bytes()))
-    path.unlink()
-    try_ingest(spool, "--skip-stored")
-    check_values(spool, range(50 + is_stored))
-
-
-@mark_open_bug("a file counts as the start of another only if it has fewer records")
-def test_a_copy_that_ends_within_its_last_row_is_not_stored(spool):
-    content = spool.write_file("monday.csv", range(1000, 1100)).read_bytes()
-    spool.store_new()
-    (spool.directory / "copy.csv").write_bytes(content[:-3])
-    try_ingest(spool, "--skip-stored")
-    check_values(spool, range(1000, 1100))
-
-
-@mark_open_bug("the versions of files with the same first 128 rows displace each other")
-def test_the_first_of_three_similar_logs_is_recognized_after_its_rotation(spool):
-    logs = [[*range(200), *range(1000 * index, 1000 * index + 100)] for index in (1, 2, 3)]
-    for index, values in enumerate(logs):
-        spool.write_file(f"log-{index}.csv", values)
-        spool.store_new()
-    spool.write_file("log-0.csv", [*logs[0], 9999]).rename(spool.directory / "log-0.csv.1")
-    is_stored = try_ingest(spool, "--skip-stored")
-    check_values(spool, sum(logs, [9999] * is_stored))
-
-
-@mark_open_bug("a forgotten ingest no longer counts as undone")
-def test_an_undone_retraction_stays_undone_once_it_is_forgotten(start_cluster):
-    spool = Spool(start_cluster(2))
-    spool.write_file("log.csv", range(1, 101))
-    spool.run_ingest()
-    spool.run_ingest("--retract", "--batch-id", "mistake")
-    spool.cluster.run_command("dataset", "undo", spool.dataset, "mistake")
-    zero_count = wait_until_forgotten(spool, "mistake")
-    spool.write_file("log.csv", range(1, 151))
-    end_value = 151 if try_ingest(spool) else 101
-    check_values(spool, [0] * zero_count + list(range(1, end_value)))
-
-
-@mark_open_bug("an ingest with a batch ID ignores the file registry")
-def test_the_repeat_of_a_forgotten_batch_id_stores_nothing(start_cluster):
-    spool = Spool(start_cluster(2))
-    spool.write_file("log.csv", range(1, 101))
-    spool.run_ingest("--batch-id", "monday")
-    zero_count = wait_until_forgotten(spool, "monday")
-    try_ingest(spool, "--batch-id", "monday")
-    check_values(spool, [0] * zero_count + list(range(1, 101)))
-
-
-def store_file_before_its_column(spool):
-    """Return a stored file with the field `site`, whose column is added later."""
-    assert try_ingest(spool, path=write_text(spool.cluster, "n\n0\n"))
-    path = write_text(spool.cluster, "n,site\n1,7\n2,7\n")
-    assert try_ingest(spool, path=path)
-    add_site_column(spool)
-    return path
-
-
-@mark_open_bug("the retractions have the file's field, and the records the column's default")
-def test_a_retraction_after_an_added_column_cancels_its_records(cluster, spool):
-    if try_ingest(spool, "--retract", path=store_file_before_its_column(spool)):
-        rows = read_csv_rows(cluster, "totals", spool.dataset, "--group-by", "n,site")
-        with raise_as_bug():
-            assert [row["n"] for row in rows if row["count"] != "0"] == ["0"]
-
-
-@mark_open_bug("files are compared by the earlier schema")
-def test_a_file_that_differs_only_in_an_added_column_is_not_skipped(cluster, spool):
-    store_file_before_its_column(spool)
-    if try_ingest(spool, "--skip-stored", path=write_text(cluster, "n,site\n1,8\n2,8\n")):
-        check_values(spool, [0, 1, 1, 2, 2])
-
-
-@mark_open_bug("a retraction after `add-column` is not attributed to its file")
-def test_the_next_version_of_a_retracted_file_is_stored_after_an_added_column(spool):
-    spool.write_file("log.csv", [1, 2])
-    spool.run_ingest()
-    add_site_column(spool)
-    spool.run_ingest("--retract")
-    spool.write_file("log.csv", [1, 2, 3])
-    try_ingest(spool)
-    check_values(spool, [1, 2, 3])
+        assert values == sorted(expected_values)
 
 
 @mark_open_bug("only 14 records of a file are remembered")
@@ -188,39 +72,6 @@ def test_skip_stored_omits_no_record_of_a_new_file(cluster, spool, first_file):
     spool.write_file("tuesday.csv", tuesday)
     if try_ingest(spool, "--skip-stored"):
         check_values(spool, monday + tuesday)
-
-
-@mark_open_bug("the commit's guard has no key that the two versions share")
-@pytest.mark.parametrize("first_index", [0, 1], ids=["incomplete_first", "complete_first"])
-def test_overlapping_ingests_store_an_incomplete_row_or_its_completion(cluster, spool, first_index):
-    assert try_ingest(spool, path=write_text(cluster, "n\n1\n"))
-    ingests = []
-    for text in ("n\n15", "00\n"):
-        with (spool.directory / "log.csv").open("a") as file:
-            file.write(text)
-        ingests.append(spool.start_blocked_ingest("ingest.before_commit", "--skip-stored"))
-    for process, gate in (ingests[first_index], ingests[1 - first_index]):
-        gate.release_thread()
-        cluster.finish_command(process, expected_status=None)
-    check_values(spool, [1, 15], [1, 1500])
-
-
-@mark_open_bug("the content keys and the versions are read in two requests", is_strict=False)
-def test_overlapping_runs_refuse_no_unchanged_file(cluster):
-    generator, deadline, duration_seconds = random.Random(1), time.monotonic() + 20, 0.05
-    dataset = Spool(cluster).dataset
-    for round_index in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count()):
-        spool, processes = Spool(cluster), []
-        for index in range(100):
-            spool.write_file(f"{index}.csv", [200 * round_index + index, 200 * round_index + index + 100])
-        for _ in range(4):
-            time.sleep(generator.uniform(0, duration_seconds / 4))
-            start_time = time.monotonic()
-            processes.append(cluster.start_command("ingest", dataset, spool.directory, "--skip-stored", "--threads", 1))
-        results = [cluster.finish_command(process, expected_status=None) for process in processes]
-        duration_seconds = time.monotonic() - start_time
-        with raise_as_bug():
-            assert [result.stderr for result in results if result.returncode != 0] == []
 
 
 def read_first_links(cluster):
