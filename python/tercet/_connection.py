@@ -4,6 +4,7 @@ import json
 import os
 import select
 import ssl
+import stat
 import threading
 import time
 from http import HTTPStatus
@@ -16,6 +17,14 @@ from tercet.errors import TercetError
 
 LEADER_TIMEOUT_SECONDS = 60
 PROBE_TIMEOUT_SECONDS = 3
+
+
+def _read_token(directory: Path) -> str:
+    for path in (directory / name for name in ("token", "key.pem", "authority-key.pem")):
+        if path.exists() and path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO):
+            message = f"credential file {path} is accessible to other users: run chmod 600 on it"
+            raise TercetError("invalid_input", message)
+    return (directory / "token").read_text().strip()
 
 
 class LeaderConnection:
@@ -32,15 +41,27 @@ class LeaderConnection:
             is_tls, directory = layout["is_tls"], Path(location, "credentials")
         if directory is None and (is_tls or "TERCET_TOKEN" not in os.environ):
             raise TercetError("invalid_input", "a cluster URL needs credentials: set TERCET_CREDENTIALS")
-        token = Path(directory, "token").read_text().strip() if directory else os.environ["TERCET_TOKEN"]
-        self.headers = {"Authorization": f"Bearer {token}"}
+        self.credentials_directory, self.is_tls = Path(directory) if directory else None, is_tls
+        self.environment_token = os.environ.get("TERCET_TOKEN")
+        self.headers: dict[str, str] = {}
         self.tls_context: ssl.SSLContext | None = None
-        if is_tls and directory:
-            self.tls_context = ssl.create_default_context(cafile=Path(directory, "authority.pem"))
-            self.tls_context.check_hostname = False  # As in the program, the cluster's own authority identifies a peer.
-            self.tls_context.load_cert_chain(Path(directory, "certificate.pem"), Path(directory, "key.pem"))
         self.lock = threading.Lock()
         self.idle_connections: list[tuple[int, int, HTTPConnection]] = []  # With the process ID and the address index.
+
+    def _refresh_credentials(self) -> None:
+        """Check and read the token, as each run of the program does. A new token comes with a new certificate."""
+        directory = self.credentials_directory
+        token = _read_token(directory) if directory else self.environment_token
+        headers = {"Authorization": f"Bearer {token}"}
+        if headers == self.headers:
+            return
+        if self.is_tls and directory:
+            context = ssl.create_default_context(cafile=directory / "authority.pem")
+            context.check_hostname = False  # As in the program, the cluster's own authority identifies a peer.
+            context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
+            self.tls_context = context
+        self.close_connections()
+        self.headers = headers
 
     def close_connections(self) -> None:
         with self.lock:
@@ -49,6 +70,10 @@ class LeaderConnection:
 
     def post_document(self, path: str, body: bytes) -> dict[str, Any]:
         """Send a request that is safe to repeat, and retry it on each coordinator until none has led for a minute."""
+        try:
+            self._refresh_credentials()
+        except OSError as error:
+            raise TercetError("invalid_input", f"cannot read the cluster's credentials: {error}") from error
         index, connection = self._take_connection()
         deadline = None
         while True:

@@ -107,6 +107,8 @@ struct BatchSummary {
   SinceVersion<6> since_version_6;
   std::map<std::string, double> resource_seconds;  // See BatchResourceMeter.
   uint64_t table_bytes = 0;  // The part of `stored_bytes` that the manifest's `tables` take, if they are large.
+  SinceVersion<7> since_version_7;
+  std::string owner;  // The token's name, if the batch has a run ID. Empty in version 6.
 
   bool is_query() const { return has_generated_id && id.starts_with(kQueryBatchPrefix); }
 };

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kRefreshInterval = 1s;
 constexpr Duration kRetryInterval = 50ms;  // While a token is not confirmed.
+constexpr Duration kMaxClockError = 1s;
 constexpr Duration kLeaderTimeout = 2s;
 constexpr Duration kAnswerTimeout = 800ms;  // Below the timeout of `cluster status`.
 constexpr size_t kMaxQueuedReportCount = 64;
@@ -87,7 +88,9 @@ void AccessControl::request_token_state(const Caller& caller) {
   state.is_request_pending = false;
   answer_condition_.notify_all();
   if (!response) return;
-  leader_clock_offset_ = Duration(response->unix_ms) - get_monotonic_time();
+  // The leader read its clock after `start_time`, so a delayed response makes no capability look more recent.
+  leader_clock_offset_ =
+      Duration(response->unix_ms) - std::chrono::duration_cast<Duration>(start_time.time_since_epoch());
   state.is_revoked = !response->is_valid;
   state.confirmation_time = start_time;
 }
@@ -102,7 +105,8 @@ AccessControl::TokenState& AccessControl::refresh_token_state(const Caller& call
   return state;
 }
 
-Duration AccessControl::get_capability_age(const Capability& capability) const {
+std::optional<Duration> AccessControl::find_capability_age(const Capability& capability) const {
+  if (!is_leader_ && !leader_clock_offset_) return std::nullopt;
   const Duration leader_time =
       leader_clock_offset_ ? get_monotonic_time() + *leader_clock_offset_ : Duration(get_unix_milliseconds());
   return leader_time - Duration(capability.issue_unix_ms);
@@ -113,8 +117,9 @@ void AccessControl::check_token(const Caller& caller, std::string_view action,
   if (!caller.has_role_token()) return;
   std::unique_lock lock(mutex_);
   const TokenState state = refresh_token_state(caller);
-  const bool has_recent_capability =
-      capability && std::chrono::abs(get_capability_age(*capability)) < kConfirmationLifetime;
+  const std::optional<Duration> age = capability ? find_capability_age(*capability) : std::nullopt;
+  // A capability from the future was signed by a leader with another clock, so its age is unknown.
+  const bool has_recent_capability = age && *age > -kMaxClockError && *age < kConfirmationLifetime;
   lock.unlock();
   if (state.is_revoked) reject_revoked_token(caller, action, process_id_);
   if (!state.is_confirmed() && !has_recent_capability)
@@ -152,7 +157,7 @@ void AccessControl::check_capability(const Caller& caller, const std::optional<C
   }
   const bool is_expiry_forced = evaluate_failpoint("access.expire_capability");
   const std::scoped_lock lock(mutex_);
-  if (is_expiry_forced || get_capability_age(*capability) > kCapabilityLifetime)
+  if (is_expiry_forced || find_capability_age(*capability) > kCapabilityLifetime)
     throw_error(ErrorCode::kUnavailable, "the capability for resource_id={} has expired", resource_id);
 }
 

@@ -52,7 +52,8 @@ class AccessControl {
 
   // These two need `mutex_`. The first asks the leader in the background if its last answer is not recent.
   TokenState& refresh_token_state(const Caller& caller);
-  Duration get_capability_age(const Capability& capability) const;
+  // Returns nothing until this process knows the leader's clock.
+  std::optional<Duration> find_capability_age(const Capability& capability) const;
   void request_token_state(const Caller& caller);
   [[noreturn]] void reject_revoked_token(const Caller& caller, std::string_view action, std::string_view object);
   void report_denial(const Caller& caller, std::string_view action, std::string_view object, std::string_view outcome);

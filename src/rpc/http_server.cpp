@@ -77,14 +77,20 @@ size_t compute_body_budget_bytes(size_t max_body_bytes) {
                             get_usable_memory_bytes().value_or(UINT64_MAX) / 8 / kBodyMemoryFactor);
 }
 
-// Returns the header, followed by `body_prefix`.
-std::string encode_response(const HttpResponse& response, bool is_persistent, std::string_view body_prefix) {
+// A browser answers a challenge with a login dialog, and withholds the response from the script whose token is refused.
+bool needs_challenge(const Message& message) {
+  return message["X-Requested-With"].empty() || message[http::field::authorization].empty();
+}
+
+// Returns the header, followed by `body_prefix`. `has_challenge` applies to status 401.
+std::string encode_response(const HttpResponse& response, bool is_persistent, bool has_challenge,
+                            std::string_view body_prefix) {
   return format_text(
       "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nCache-Control: no-store\r\n"
       "X-Content-Type-Options: nosniff\r\nX-Frame-Options: DENY\r\n{}{}Connection: {}\r\n\r\n{}",
       response.status, std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
       response.content_type, response.body.size(),
-      response.status == 401 ? "WWW-Authenticate: Basic realm=\"Tercet\"\r\n" : "",
+      response.status == 401 && has_challenge ? "WWW-Authenticate: Basic realm=\"Tercet\"\r\n" : "",
       response.location.empty() ? "" : format_text("Location: {}\r\n", response.location),
       is_persistent ? "keep-alive" : "close", body_prefix);
 }
@@ -123,11 +129,13 @@ struct HttpServer::State {
       connection.set_phase(ConnectionPhase::kHandling);
       const bool is_persistent = parser.keep_alive();
       const bool is_head = parser.get().method() == http::verb::head;
+      const bool has_challenge = needs_challenge(parser.get());
       const HttpResponse response = co_await run_handler(connection, parser.release(), caller.value());
       lease.reset();
       connection.set_phase(ConnectionPhase::kSending);
       const std::string_view body = is_head ? std::string_view() : response.body;
-      const std::string head = encode_response(response, is_persistent, body.substr(0, kMaxCopiedBodyBytes));
+      const std::string head =
+          encode_response(response, is_persistent, has_challenge, body.substr(0, kMaxCopiedBodyBytes));
       if (!co_await connection.write_bytes(view_bytes(head))) co_return;
       if (body.size() > kMaxCopiedBodyBytes) {
         if (!co_await connection.write_bytes(view_bytes(body).subspan(kMaxCopiedBodyBytes))) co_return;
@@ -217,7 +225,7 @@ struct HttpServer::State {
     if (has_token && !is_cross_origin(message)) co_return true;
     const Error error(ErrorCode::kUnauthenticated,
                       has_token ? "cross-origin requests are not accepted" : "the cluster's token is missing or wrong");
-    co_await refuse_request(connection, create_error_response(error));
+    co_await refuse_request(connection, create_error_response(error), needs_challenge(message));
     co_return false;
   }
 
@@ -233,8 +241,8 @@ struct HttpServer::State {
     co_return false;
   }
 
-  static Awaitable<> refuse_request(ServerConnection& connection, HttpResponse response) {
-    const std::string text = encode_response(response, false, response.body);
+  static Awaitable<> refuse_request(ServerConnection& connection, HttpResponse response, bool has_challenge = true) {
+    const std::string text = encode_response(response, false, has_challenge, response.body);
     co_await connection.send_refusal(view_bytes(text));
   }
 

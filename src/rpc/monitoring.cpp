@@ -24,6 +24,12 @@ void MetricsPage::add_metric(std::string_view name, std::string_view description
   for (const auto& [key, value] : values) text_ += format_text("tercet_{}{{{}=\"{}\"}} {}\n", name, label, key, value);
 }
 
+void MetricsPage::add_labeled_samples(std::string_view name, std::string_view description,
+                                      const std::map<std::string, double>& values) {
+  add_header(name, description);
+  for (const auto& [labels, value] : values) text_ += format_text("tercet_{}{{{}}} {}\n", name, labels, value);
+}
+
 void add_monitoring_routes(HttpServer& server, std::function<void(MetricsPage&)> collect_metrics,
                            std::function<std::string()> find_problem) {
   server.add_route("GET", "/metrics", [collect_metrics](const HttpRequest&) {

@@ -11,6 +11,9 @@ class MetricsPage {
   // Adds one sample per entry of `values`, whose keys are values of `label` and need no escaping.
   void add_metric(std::string_view name, std::string_view description, std::string_view label,
                   const std::map<std::string, double>& values);
+  // Likewise, but each key is a whole list of labels, such as `batch="nightly",owner="analyst"`.
+  void add_labeled_samples(std::string_view name, std::string_view description,
+                           const std::map<std::string, double>& values);
   const std::string& get_text() const { return text_; }
 
  private:

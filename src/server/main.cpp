@@ -1,6 +1,5 @@
 // tercet-server CONFIG.json: one worker, coordinator or metadata process.
 #include <fcntl.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/auxv.h>
 #include <sys/stat.h>
@@ -10,6 +9,7 @@
 #include <print>
 
 #include "base/error.h"
+#include "base/logging.h"
 #include "base/memory.h"
 #include "base/program_version.h"
 #include "base/standard_descriptors.h"
@@ -30,12 +30,6 @@ namespace {
 constexpr int kUsageExitStatus = 2;
 
 std::function<void()> restart_coordinator;  // Set before any batch runs.
-
-void configure_logging(const std::string& process_id) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(process_id));
-  spdlog::set_pattern("time=%Y-%m-%dT%H:%M:%S.%eZ level=%l process=%n event=%v", spdlog::pattern_time_type::utc);
-  if (const char* level = std::getenv("TERCET_LOG_LEVEL")) spdlog::set_level(spdlog::level::from_str(level));
-}
 
 // Replaces this process by a new run of `program`, with the same pid and no open socket or lock.
 [[noreturn]] void restart_process(const Path& program, char** arguments) {

@@ -4,6 +4,7 @@
 #include "client/export/directory.h"
 #include "client/export/entries.h"
 #include "client/export/lock.h"
+#include "client/export/nested_exports.h"
 #include "protocol/export_protocol.h"
 
 namespace tercet {
@@ -12,6 +13,11 @@ namespace {
 constexpr std::string_view kAction = "export.write";
 
 bool is_temporary_name(const Path& name) { return is_staging_name(name) || name.native().starts_with(".exchange-"); }
+
+Json read_manifest_at(ExportTarget target, const Path& directory) {
+  target.directory = directory;
+  return open_export_store(std::move(target))->read_manifest();
+}
 
 }  // namespace
 
@@ -29,18 +35,24 @@ void ExportAccessGuard::check_directory(const Caller& caller, const ExportTarget
   const Path relative_path = Path(target.directory).lexically_relative(root);
   if (std::ranges::any_of(relative_path, is_temporary_name))
     access_.deny_request(caller, kAction, target.directory, "the directory is among an export's temporary files");
-  // A subdirectory of an export may be one of its partitions.
-  ExportTarget ancestor = target;
-  while (true) {
-    const Json manifest = open_export_store(ancestor)->read_manifest();
-    check_manifest(caller, manifest, ancestor.directory);
-    if (!manifest.is_null() || (Path(ancestor.directory) / "").native().size() <= (root / "").native().size()) break;
-    ancestor.directory = Path(ancestor.directory).parent_path();
+  // A subdirectory of an export may be one of its partitions, even if it has a manifest of its own.
+  bool may_share_files = true;
+  for (Path directory = target.directory;; directory = directory.parent_path()) {
+    check_manifest(caller, read_manifest_at(target, directory), directory);
+    if (may_share_files && !is_object_url(root)) {
+      // An assembly may be committed, and so be the only copy of an export.
+      for (const Path& assembly : list_assemblies(directory))
+        check_manifest(caller, read_manifest_in(assembly), directory);
+    }
+    if ((directory / "").native().size() <= (root / "").native().size()) break;
+    may_share_files = directory.filename().native().contains('=');
   }
-  if (is_object_url(root)) return;
-  // An assembly may be committed, and so be the only copy of an export.
-  for (const Path& assembly : list_assemblies(target.directory))
-    check_manifest(caller, read_manifest_in(assembly), target.directory);
+}
+
+void ExportAccessGuard::check_subdirectories(const Caller& caller, const ExportTarget& target) {
+  if (!open_export_store(target)->read_manifest().is_null()) return;
+  for (const Path& directory : list_nested_exports(target.directory, ""))
+    check_manifest(caller, read_manifest_at(target, directory), directory);
 }
 
 void ExportAccessGuard::check_request(const Caller& caller, const ExportDirectoryRequest& request) {
@@ -48,6 +60,7 @@ void ExportAccessGuard::check_request(const Caller& caller, const ExportDirector
       request.action == DirectoryAction::kUnlock)
     return;
   check_directory(caller, request.target);
+  if (request.action == DirectoryAction::kLock) check_subdirectories(caller, request.target);
   if (request.action == DirectoryAction::kAssemble)
     check_manifest(caller, Json::parse(request.manifest, nullptr, false), request.target.directory);
 }

@@ -19,6 +19,8 @@ class ExportAccessGuard {
 
  private:
   void check_directory(const Caller& caller, const ExportTarget& target);
+  // A new export above another token's would make check_directory deny that token.
+  void check_subdirectories(const Caller& caller, const ExportTarget& target);
   void check_manifest(const Caller& caller, const Json& manifest, const Path& directory);
 
   AccessControl& access_;

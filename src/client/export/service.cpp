@@ -7,11 +7,13 @@
 
 #include "base/directory.h"
 #include "base/hash.h"
+#include "base/logging.h"
 #include "base/object_url.h"
 #include "base/parallel.h"
 #include "client/export/access_guard.h"
 #include "client/export/bucket_lock.h"
 #include "client/export/lock.h"
+#include "client/export/nested_exports.h"
 #include "rpc/socket.h"
 
 namespace tercet {
@@ -129,7 +131,7 @@ class ExportService {
   }
 
   void record_outcome(PartOutcome outcome) {
-    if (outcome.status != PartStatus::kStaged) spdlog::warn("part export failed: {}", outcome.error_message);
+    if (outcome.status != PartStatus::kStaged) spdlog::warn("part_export_failed error={:?}", outcome.error_message);
     const std::lock_guard lock(mutex_);
     const Clock::time_point now = Clock::now();
     std::erase_if(tasks_, [&](const auto& entry) {
@@ -189,10 +191,13 @@ DirectoryInventory apply_directory_action(const ExportDirectoryRequest& request)
       inventory.directory_id = std::move(directory_id);
       return inventory;
     }
-    case DirectoryAction::kAssemble:
-      store->assemble_export(parse_json(request.manifest, "the manifest"), {std::from_range, request.indexes},
-                             request.links);
+    case DirectoryAction::kAssemble: {
+      const Json manifest = parse_json(request.manifest, "the manifest");
+      store->assemble_export(manifest, {std::from_range, request.indexes}, request.links);
+      // After the assembly, so that of two concurrent exports at least one sees the other's.
+      check_partitions_have_no_export(request.target.directory, manifest);
       break;
+    }
     case DirectoryAction::kPublish:
       store->publish_export({std::from_range, request.indexes});
       break;
@@ -206,6 +211,7 @@ DirectoryInventory apply_directory_action(const ExportDirectoryRequest& request)
 void run_exporter(const Path& config_path) {
   const ProcessConfig config = read_process_config(config_path);
   check_input(config.role == "exporter", "the configuration has role \"{}\"; expected \"exporter\"", config.role);
+  configure_logging(config.id);
   if (config.memory_bytes > 0) limit_process_memory(config.memory_bytes);
   if (const std::string host = get_address_host(config.address); host.starts_with("127.")) set_source_host(host);
   sigset_t signals;

@@ -4,9 +4,10 @@
 
 namespace tercet {
 
+std::string_view get_owner_name(std::string_view owner) { return owner.empty() ? kClusterTokenName : owner; }
+
 std::string_view get_batch_owner(const BatchRun& batch) {
-  const std::string& owner = batch.get_table().get_submission().owner;
-  return owner.empty() ? kClusterTokenName : owner;
+  return get_owner_name(batch.get_table().get_submission().owner);
 }
 
 void check_batch_owner(const HttpRequest& request, const BatchRun& batch) {

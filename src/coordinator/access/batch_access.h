@@ -8,6 +8,8 @@
 
 namespace tercet {
 
+// Returns the token name that a BatchSubmission::owner denotes.
+std::string_view get_owner_name(std::string_view owner);
 // Returns the name of the token that submitted `batch`, or the batch that it repairs.
 std::string_view get_batch_owner(const BatchRun& batch);
 // Denies `request` unless its caller is an administrator, or submitted `batch`.

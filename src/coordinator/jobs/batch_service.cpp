@@ -8,6 +8,7 @@
 #include "base/failpoint.h"
 #include "base/hash.h"
 #include "base/memory_cap.h"
+#include "coordinator/access/batch_access.h"
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/job_report.h"
 #include "coordinator/jobs/profiles.h"
@@ -375,6 +376,15 @@ BatchService::SubmitResult BatchService::submit_batch(BatchRequest request) {
   }
   auto run = get_batch(request.id);
   const BatchSubmission& submission = run->get_table().get_submission();
+  // The owner chose the batch's snapshot, and owns its exports.
+  if (const std::string_view owner = get_owner_name(submission.owner);
+      owner != get_owner_name(request.repaired_batch_owner.value_or(request.owner))) {
+    throw_error(ErrorCode::kConflict,
+                "batch \"{}\" exists, and belongs to token \"{}\"; choose another run ID, or delete that batch",
+                request.id, owner);
+  }
+  if (submission.original_now_unix_ms && !request.now_unix_ms)
+    throw_error(ErrorCode::kConflict, "batch \"{}\" exists, and reruns or repairs another batch", request.id);
   if (!is_equal_ignoring_key_order(run->get_table().get_manifest_document(), request.manifest) ||
       submission.is_streaming != request.is_streaming ||
       submission.repair.has_value() != request.repaired_submission.has_value()) {

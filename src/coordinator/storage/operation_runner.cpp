@@ -67,7 +67,8 @@ void OperationRunner::start_operation(const ExecutionKey& key, Operation operati
       execution.result = operation(lock, stop_token);
     } catch (const std::exception& exception) {
       spdlog::log(stop_token.stop_requested() ? spdlog::level::debug : spdlog::level::warn,
-                  "dataset_operation_failed dataset={} operation={} error={}", key.first, key.second, exception.what());
+                  "dataset_operation_failed dataset={} operation={:?} error={:?}", key.first, key.second,
+                  std::string_view(exception.what()));
       execution.result = std::unexpected(convert_exception(exception));
     }
     execution.last_index = catalog_.get_catalog().position.index;
