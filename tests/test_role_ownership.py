@@ -94,7 +94,7 @@ def test_an_export_is_refused_if_another_lies_among_its_partitions(cluster, read
     expected_paths, command = set(directory.rglob("part-*")), build_partitioned_command(cluster, directory)
     process = cluster.run_command(*command, expected_status=1)
     assert f"{partition} holds another export" in process.stdout + process.stderr
-    assert set(directory.rglob("part-*")) == expected_paths
+    assert set(directory.rglob("part-*")) == expected_paths and not list(directory.rglob("_staging-*"))
     assert count_rows(read_parts(directory / "all" / partition)) == count_rows([ROWS])
     shutil.rmtree(directory / "all" / partition)
     cluster.run_command(*command)

@@ -46,7 +46,7 @@ void check_partitions_have_no_export(const Path& directory, const Json& manifest
   const std::string level_name = get_level_name(get_first_file(manifest));
   if (level_name.empty()) return;
   if (const std::vector<Path> exports = list_nested_exports(directory, level_name); !exports.empty()) {
-    throw_error(ErrorCode::kConflict, "{} holds another export, among the partitions of {}; move or delete it",
+    throw_error(ErrorCode::kIo, "{} holds another export, among the partitions of {}; move or delete it",
                 exports.front().native(), directory.native());
   }
 }

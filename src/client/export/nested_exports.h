@@ -9,7 +9,7 @@ namespace tercet {
 // In a file system they include the assemblies, and omit what this process cannot list.
 std::vector<Path> list_nested_exports(const Path& directory, const std::string& prefix);
 
-// Throws kConflict if another export lies where `manifest` has its first partition level. A reader would take that
+// Throws kIo if another export lies where `manifest` has its first partition level. A reader would take that
 // export's files for this one's, and its replacement would delete this one's files.
 void check_partitions_have_no_export(const Path& directory, const Json& manifest);
 
