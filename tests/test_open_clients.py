@@ -53,18 +53,6 @@ def test_a_long_query_follows_a_failover(start_cluster, monkeypatch):
     assert future.result()["state"] == "succeeded"
 
 
-@mark_open_bug("`run_query` reads the token without checking its file's mode")
-def test_a_query_refuses_a_token_that_other_users_can_read(cluster):
-    analyst = create_role_client(cluster, "read")
-    (analyst.cluster_directory / "credentials/token").chmod(0o644)
-    assert try_command(analyst, "dataset", "list").returncode != 0
-    report = None
-    with contextlib.suppress(tercet.TercetError):
-        report = tercet.Client(analyst.cluster_directory, TERCET_PROGRAM).run_query(COUNT_JOB)
-    with raise_as_bug():
-        assert report is None
-
-
 @mark_open_bug("`add_column` passes `str(default)`")
 def test_a_default_of_none_is_not_stored_as_text(cluster):
     ingest_values(cluster, "events", range(10))

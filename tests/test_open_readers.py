@@ -153,19 +153,33 @@ def test_the_superseded_files_of_an_iceberg_table_without_metadata_are_not_read(
     check_refusal_or_count(tmp_path, 3)
 
 
-def format_google_entry(reporter):
+def format_google_entry(reporter, end_time):
     connection = {"src_ip": "10.0.0.1", "dest_ip": "10.0.0.2", "src_port": 40000, "dest_port": 443, "protocol": 6}
-    payload = {"connection": connection, "start_time": "2026-01-05T00:00:00Z", "end_time": "2026-01-05T00:00:04Z"}
+    payload = {"connection": connection, "start_time": "2026-01-05T00:00:00Z", "end_time": end_time}
     payload |= {"bytes_sent": "1000", "packets_sent": "2"}
     return format_lines({"insertId": reporter, "jsonPayload": payload | {"reporter": reporter}})
 
 
+def format_suricata_event(event_type, **counters):
+    time = "2026-01-05T08:00:00.250000+0000"
+    event = {"timestamp": time, "flow_id": 1, "event_type": event_type, "proto": "TCP"}
+    event |= {"src_ip": "192.0.2.1", "src_port": 40000, "dest_ip": "10.0.0.1", "dest_port": 443}
+    return format_lines(event | {event_type: counters | {"start": time, "end": time}})
+
+
 # The files of each input describe 1,000 bytes of traffic.
 REPEATED_TRAFFIC = {
-    "google_both_reporters": [format_google_entry("SRC"), format_google_entry("DEST")],
+    "google_both_reporters": [
+        format_google_entry("SRC", "2026-01-05T00:00:04Z"),
+        format_google_entry("DEST", "2026-01-05T00:00:05Z"),
+    ],
     "zeek_conn_long": [
         format_lines(ZEEK_ROW | {"duration": 60.0, "conn_state": "S1", "orig_ip_bytes": 800}),
         format_lines(ZEEK_ROW),
+    ],
+    "suricata_netflow": [
+        format_suricata_event("flow", pkts_toserver=2, pkts_toclient=1, bytes_toserver=600, bytes_toclient=400),
+        format_suricata_event("netflow", pkts=2, bytes=600),
     ],
     "asa_update": [
         "firstSeen,duration,proto,srcAddr,srcPort,dstAddr,dstPort,packets,bytes,flows\n"
@@ -229,7 +243,7 @@ def test_an_ambiguous_first_line_is_refused(content, expected_count):
 
 @mark_open_bug("the lines equal those of names with spaces before a comma")
 def test_links_with_a_decimal_comma_are_not_split_at_it():
-    document = preview_input("r1 r2 1,5\nr2 r3 2,5\n")
+    document = preview_input("r1 r2 1,5\nr2 r3 2,5\n", "--no-header")
     with raise_as_bug():
         assert "error" in document or "r1" in document["records"][0].values(), document["records"]
 

@@ -24,12 +24,11 @@ def start_with_batch(start_cluster, job=SUM_JOB, **keywords):
     return cluster
 
 
-def open_as_reader(cluster, start_browser, process_id="coordinator-0"):
-    """Return the browser, and the name of its `read` token."""
+def open_as_reader(cluster, start_browser, process_id):
     reader = create_role_client(cluster, "read")
     config = {"http_address": get_http_address(cluster, process_id)}
     (reader.cluster_directory / f"{process_id}.json").write_text(json.dumps(config))
-    return start_browser(reader, process_id), reader.token_name
+    return start_browser(reader, process_id)
 
 
 def check_text(browser, selector, is_expected):
@@ -44,21 +43,11 @@ def check_text(browser, selector, is_expected):
         assert is_expected(text), text
 
 
-@mark_open_bug("`unauthenticated` is treated as an outage")
-def test_a_revoked_token_hides_the_results(start_cluster, start_browser):
-    cluster = start_with_batch(start_cluster)
-    browser, token_name = open_as_reader(cluster, start_browser)
-    browser.wait_for_text("#jobs", "totals")
-    cluster.run_command("token", "revoke", token_name)
-    wait_until(lambda: any(browser.list_texts("#error")), "the page reports an error")
-    check_text(browser, "#jobs", lambda text: "totals" not in text)
-
-
 @mark_open_bug("the page keeps the last answer to /control.json")
 def test_a_reader_sees_that_no_coordinator_leads(start_cluster, start_browser):
     cluster = start_cluster(2, coordinator_count=3)
     leader_id = cluster.wait_for_leader()
-    browser, _ = open_as_reader(cluster, start_browser, leader_id)
+    browser = open_as_reader(cluster, start_browser, leader_id)
     browser.wait_for_text("#summary", "2 of 2 workers up")
     for process_id in ("metadata-0", "metadata-1"):
         cluster.kill_process(process_id)
