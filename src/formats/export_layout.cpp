@@ -7,7 +7,7 @@
 namespace tercet {
 
 bool is_marker_name(const std::string& name) {
-  static const std::regex pattern(std::string(kMarkerStem) + R"((-link)?\.(parquet|csv|raw))");
+  static const std::regex pattern(std::string(kMarkerStem) + R"((-link|-[0-9a-f]{16})?\.(parquet|csv|raw))");
   return std::regex_match(name, pattern);
 }
 

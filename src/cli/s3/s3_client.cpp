@@ -1,13 +1,16 @@
 // ObjectClient on AWS's SDK. The SDK's logging stays off, since it would print signed headers.
 #include <aws/core/Aws.h>
-#include <aws/core/client/RetryStrategy.h>
+#include <aws/core/client/DefaultRetryStrategy.h>
 #include <aws/core/config/ConfigAndCredentialsCacheManager.h>
 #include <aws/core/http/HttpResponse.h>
 #include <aws/core/utils/HashingUtils.h>
+#include <aws/core/utils/StringUtils.h>
 #include <aws/s3/S3Client.h>
 #include <aws/s3/model/AbortMultipartUploadRequest.h>
 #include <aws/s3/model/CompleteMultipartUploadRequest.h>
+#include <aws/s3/model/CopyObjectRequest.h>
 #include <aws/s3/model/CreateMultipartUploadRequest.h>
+#include <aws/s3/model/DeleteObjectRequest.h>
 #include <aws/s3/model/DeleteObjectsRequest.h>
 #include <aws/s3/model/GetObjectRequest.h>
 #include <aws/s3/model/HeadObjectRequest.h>
@@ -18,11 +21,11 @@
 #include <aws/s3/model/UploadPartCopyRequest.h>
 #include <aws/s3/model/UploadPartRequest.h>
 
-#include <random>
 #include <ranges>
 #include <spanstream>
 
 #include "base/error.h"
+#include "cli/s3/s3_retry.h"
 #include "formats/objects/object_client.h"
 
 namespace tercet {
@@ -30,37 +33,10 @@ namespace {
 
 namespace model = Aws::S3::Model;
 using Aws::Http::HttpResponseCode;
-using CoreError = Aws::Client::AWSError<Aws::Client::CoreErrors>;
+using Sdk = Aws::S3::S3Client;
 
 // S3's limit for one listing or deletion.
 constexpr size_t kMaxKeyCount = 1000;
-
-// Exponential backoff with jitter, for about two minutes, in which a server can restart.
-class BackoffStrategy final : public Aws::Client::RetryStrategy {
- public:
-  bool ShouldRetry(const CoreError& error, long retry_count) const override {
-    // The SDK does not retry an error whose name it does not know, such as that of a MinIO that is starting.
-    const bool is_transient = error.ShouldRetry() || Aws::Http::IsRetryableHttpResponseCode(error.GetResponseCode());
-    // An endpoint that has never answered is more likely misconfigured than restarting.
-    return is_transient && retry_count < (has_response_ ? GetMaxAttempts() : 7);
-  }
-  long CalculateDelayBeforeNextRetry(const CoreError&, long retry_count) const override {
-    const long max_delay_ms = std::min(50L << std::min(retry_count, 6L), 2000L);
-    std::random_device device;
-    return std::uniform_int_distribution(max_delay_ms / 2, max_delay_ms)(device);
-  }
-  long GetMaxAttempts() const override { return 85; }
-  void RequestBookkeeping(const Aws::Client::HttpResponseOutcome& outcome) override {
-    if (outcome.IsSuccess() || outcome.GetError().GetResponseCode() != HttpResponseCode::REQUEST_NOT_MADE)
-      has_response_ = true;
-  }
-  void RequestBookkeeping(const Aws::Client::HttpResponseOutcome& outcome, const CoreError&) override {
-    RequestBookkeeping(outcome);
-  }
-
- private:
-  std::atomic<bool> has_response_ = false;
-};
 
 Aws::S3::S3ClientConfiguration read_configuration() {
   Aws::S3::S3ClientConfiguration config;
@@ -77,7 +53,7 @@ Aws::S3::S3ClientConfiguration read_configuration() {
   for (const char* path : {"/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt"}) {
     if (config.caFile.empty() && std::filesystem::exists(path)) config.caFile = path;
   }
-  config.retryStrategy = std::make_shared<BackoffStrategy>();
+  config.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(/*maxRetries=*/0);
   config.maxConnections = 256;
   config.disableExpectHeader = true;  // It costs each write a round trip.
   config.connectTimeoutMs = 3000;
@@ -103,7 +79,19 @@ Request make_request(const std::string& url) {
   request.SetBucket(get_bucket(url));
   if constexpr (requires { request.GetKey(); }) request.SetKey(get_key(url));
   if constexpr (requires { request.GetPrefix(); }) request.SetPrefix(get_key(url));
+  if constexpr (requires { request.GetEncodingType(); }) request.SetEncodingType(model::EncodingType::url);
   return request;
+}
+
+// XML cannot hold every key, so a listing percent-encodes them, unless the server ignores the request for that.
+std::string decode_key(const auto& page, const std::string& key) {
+  return page.GetEncodingType() == model::EncodingType::url ? Aws::Utils::StringUtils::URLDecode(key.c_str()) : key;
+}
+
+// XML 1.0 lacks U+FFFE, U+FFFF and most control characters, and normalizes the others.
+bool is_xml_text(const std::string& text) {
+  return std::ranges::none_of(text, [](unsigned char byte) { return byte < ' '; }) && !text.contains("\uFFFE") &&
+         !text.contains("\uFFFF");
 }
 
 template <class Request>
@@ -165,9 +153,9 @@ class S3Client final : public ObjectClient {
     std::vector<ObjectInfo> objects;
     while (objects.size() < max_count) {
       request.SetMaxKeys(static_cast<int>(std::min(max_count - objects.size(), kMaxKeyCount)));
-      const auto page = take_result(client_.ListObjectsV2(request), "list", prefix);
+      const auto page = take_result(send_request(&Sdk::ListObjectsV2, request), "list", prefix);
       for (const model::Object& object : page.GetContents()) {
-        objects.emplace_back(bucket_url + object.GetKey(), object.GetSize(), object.GetETag(),
+        objects.emplace_back(bucket_url + decode_key(page, object.GetKey()), object.GetSize(), object.GetETag(),
                              object.GetLastModified().Millis());
       }
       if (!page.GetIsTruncated()) break;
@@ -177,7 +165,7 @@ class S3Client final : public ObjectClient {
   }
 
   std::optional<ObjectInfo> find_object(const std::string& url) override {
-    auto outcome = client_.HeadObject(make_request<model::HeadObjectRequest>(url));
+    auto outcome = send_request(&Sdk::HeadObject, make_request<model::HeadObjectRequest>(url));
     if (is_absent(outcome)) return std::nullopt;
     const auto result = take_result(std::move(outcome), "read", url);
     return ObjectInfo(url, result.GetContentLength(), result.GetETag(), result.GetLastModified().Millis());
@@ -189,7 +177,7 @@ class S3Client final : public ObjectClient {
     request.SetHeadersReceivedEventHandler([&](const Aws::Http::HttpRequest*, Aws::Http::HttpResponse* response) {
       if (response->HasHeader("date")) server_time = {response->GetHeader("date"), Aws::Utils::DateFormat::RFC822};
     });
-    auto outcome = client_.GetObject(request);
+    auto outcome = send_request(&Sdk::GetObject, request);
     if (is_absent(outcome)) return std::nullopt;
     const auto result = take_result(std::move(outcome), "read", url);
     return ObjectContent{
@@ -197,9 +185,9 @@ class S3Client final : public ObjectClient {
   }
 
   void read_range(const ObjectInfo& object, uint64_t offset, MutableByteSpan output) override {
-    auto outcome = client_.GetObject(make_request<model::GetObjectRequest>(object.url)
-                                         .WithIfMatch(object.etag)
-                                         .WithRange(format_range(offset, output.size())));
+    auto outcome = send_request(&Sdk::GetObject, make_request<model::GetObjectRequest>(object.url)
+                                                     .WithIfMatch(object.etag)
+                                                     .WithRange(format_range(offset, output.size())));
     check_unchanged(outcome, object.url);
     const auto result = take_result(std::move(outcome), "read", object.url);
     if (result.GetContentLength() != std::ssize(output) ||
@@ -210,7 +198,7 @@ class S3Client final : public ObjectClient {
   void write_object(const std::string& url, std::string_view bytes) override {
     auto request = make_request<model::PutObjectRequest>(url);
     if (!bytes.empty()) request.SetBody(make_body(bytes.data(), bytes.size()));
-    take_result(client_.PutObject(request), "write", url);
+    take_result(send_request(&Sdk::PutObject, request), "write", url);
   }
 
   std::optional<std::string> try_replace_object(const std::string& url, std::string_view bytes,
@@ -218,41 +206,43 @@ class S3Client final : public ObjectClient {
     auto request = make_request<model::PutObjectRequest>(url);
     request.SetBody(make_body(bytes.data(), bytes.size()));
     expected_etag.empty() ? request.SetIfNoneMatch("*") : request.SetIfMatch(expected_etag);
-    auto outcome = client_.PutObject(request);
-    if (!is_absent(outcome) && !has_status(outcome, HttpResponseCode::PRECONDITION_FAILED) &&
-        !has_status(outcome, HttpResponseCode::CONFLICT))
+    auto outcome = send_request(&Sdk::PutObject, request);
+    if (!is_absent(outcome) && !has_status(outcome, HttpResponseCode::PRECONDITION_FAILED))
       return take_result(std::move(outcome), "write", url).GetETag();
     // A retry fails its condition if the first attempt took effect.
     const std::optional<ObjectContent> current = read_object(url);
     return current && current->bytes == bytes ? std::optional(current->etag) : std::nullopt;
   }
 
+  bool try_copy_object(const std::string& source_url, const std::string& url) override {
+    auto outcome = send_request(&Sdk::CopyObject, make_request<model::CopyObjectRequest>(url).WithCopySource(
+                                                      source_url.substr(kObjectScheme.size())));
+    if (is_absent(outcome)) return false;
+    take_result(std::move(outcome), "write", url);
+    return true;
+  }
+
   void delete_objects(const std::vector<std::string>& urls) override {
-    for (const auto chunk : std::views::chunk(urls, kMaxKeyCount)) {
-      model::Delete deletion;
-      for (const std::string& url : chunk) deletion.AddObjects(model::ObjectIdentifier().WithKey(get_key(url)));
-      auto request = make_request<model::DeleteObjectsRequest>(chunk[0]).WithDelete(deletion.WithQuiet(true));
-      // Servers other than S3 require this checksum.
-      using Aws::Utils::HashingUtils;
-      request.SetAdditionalCustomHeaderValue(
-          "content-md5", HashingUtils::Base64Encode(HashingUtils::CalculateMD5(request.SerializePayload())));
-      const auto result = take_result(client_.DeleteObjects(request), "delete", chunk[0]);
-      if (result.GetErrors().empty()) continue;
-      const model::Error& error = result.GetErrors().front();
-      throw Error(ErrorCode::kIo, "cannot delete " + std::string(kObjectScheme) + request.GetBucket() + '/' +
-                                      error.GetKey() + ": " + error.GetMessage());
+    std::vector<std::string> keys;
+    for (const std::string& url : urls) {
+      if (is_xml_text(url)) {
+        keys.push_back(get_key(url));
+      } else {
+        take_result(send_request(&Sdk::DeleteObject, make_request<model::DeleteObjectRequest>(url)), "delete", url);
+      }
     }
+    for (const auto chunk : std::views::chunk(keys, kMaxKeyCount)) delete_keys(urls[0], {std::from_range, chunk});
   }
 
   ObjectUpload create_upload(const std::string& url) override {
     const auto request = make_request<model::CreateMultipartUploadRequest>(url);
-    return {url, take_result(client_.CreateMultipartUpload(request), "write", url).GetUploadId()};
+    return {url, take_result(send_request(&Sdk::CreateMultipartUpload, request), "write", url).GetUploadId()};
   }
 
   void upload_part(ObjectUpload& upload, ByteSpan bytes) override {
     auto request = make_part_request<model::UploadPartRequest>(upload);
     if (!bytes.empty()) request.SetBody(make_body(bytes.data(), bytes.size()));
-    upload.part_etags.push_back(take_result(client_.UploadPart(request), "write", upload.url).GetETag());
+    upload.part_etags.push_back(take_result(send_request(&Sdk::UploadPart, request), "write", upload.url).GetETag());
   }
 
   void copy_part(ObjectUpload& upload, const ObjectInfo& source, uint64_t offset, uint64_t size) override {
@@ -260,13 +250,14 @@ class S3Client final : public ObjectClient {
     request.WithCopySource(source.url.substr(kObjectScheme.size())).SetCopySourceIfMatch(source.etag);
     // S3 accepts a range only for a source of more than 5 MB.
     if (size < source.size) request.SetCopySourceRange(format_range(offset, size));
-    auto outcome = client_.UploadPartCopy(request);
+    auto outcome = send_request(&Sdk::UploadPartCopy, request);
     check_unchanged(outcome, source.url);
     upload.part_etags.push_back(take_result(std::move(outcome), "copy", source.url).GetCopyPartResult().GetETag());
   }
 
   bool is_upload_open(const ObjectUpload& upload) override {
-    auto outcome = client_.ListParts(
+    auto outcome = send_request(
+        &Sdk::ListParts,
         make_request<model::ListPartsRequest>(upload.url).WithUploadId(upload.upload_id).WithMaxParts(kMaxKeyCount));
     if (is_upload_lost(outcome)) return false;
     // If a client disconnects during a completion, MinIO can drop the parts and keep the upload.
@@ -278,26 +269,65 @@ class S3Client final : public ObjectClient {
     model::CompletedMultipartUpload parts;
     for (int number = 1; const std::string& etag : upload.part_etags)
       parts.AddParts(model::CompletedPart().WithPartNumber(number++).WithETag(etag));
-    auto outcome = client_.CompleteMultipartUpload(make_request<model::CompleteMultipartUploadRequest>(upload.url)
-                                                       .WithUploadId(upload.upload_id)
-                                                       .WithMultipartUpload(parts));
+    auto outcome =
+        send_request(&Sdk::CompleteMultipartUpload, make_request<model::CompleteMultipartUploadRequest>(upload.url)
+                                                        .WithUploadId(upload.upload_id)
+                                                        .WithMultipartUpload(parts));
     if (!is_upload_lost(outcome)) take_result(std::move(outcome), "complete the upload of", upload.url);
   }
 
-  void abort_uploads(const std::string& url) override {
+  std::vector<ObjectUpload> list_uploads(const std::string& url) override {
     // The uploads of the key itself precede those of longer keys, and are far fewer than a page.
-    const auto page = take_result(client_.ListMultipartUploads(make_request<model::ListMultipartUploadsRequest>(url)),
-                                  "list the uploads of", url);
+    const auto page =
+        take_result(send_request(&Sdk::ListMultipartUploads, make_request<model::ListMultipartUploadsRequest>(url)),
+                    "list the uploads of", url);
+    std::vector<ObjectUpload> uploads;
     for (const model::MultipartUpload& upload : page.GetUploads()) {
-      if (upload.GetKey() != get_key(url)) continue;
-      auto outcome = client_.AbortMultipartUpload(
-          make_request<model::AbortMultipartUploadRequest>(url).WithUploadId(upload.GetUploadId()));
-      if (!is_absent(outcome)) take_result(std::move(outcome), "abort the upload of", url);
+      if (decode_key(page, upload.GetKey()) == get_key(url)) uploads.emplace_back(url, upload.GetUploadId());
     }
+    return uploads;
+  }
+
+  void abort_upload(const ObjectUpload& upload) override {
+    auto outcome =
+        send_request(&Sdk::AbortMultipartUpload,
+                     make_request<model::AbortMultipartUploadRequest>(upload.url).WithUploadId(upload.upload_id));
+    if (!is_absent(outcome)) take_result(std::move(outcome), "abort the upload of", upload.url);
   }
 
  private:
-  Aws::S3::S3Client client_{read_configuration()};
+  template <class Outcome, class Request>
+  Outcome send_request(Outcome (Sdk::*operation)(const Request&) const, const Request& request) const {
+    return retry_request([&] {
+      if constexpr (std::derived_from<Request, Aws::AmazonStreamingWebServiceRequest>) {
+        if (const std::shared_ptr<Aws::IOStream> body = request.GetBody()) {
+          body->clear();
+          body->seekg(0);
+        }
+      }
+      return (client_.*operation)(request);
+    });
+  }
+
+  // `keys` are in the bucket of `url`. A retry sends only those that failed.
+  void delete_keys(const std::string& url, std::vector<std::string> keys) const {
+    const auto send_attempt = [&] {
+      model::Delete deletion;
+      for (const std::string& key : keys) deletion.AddObjects(model::ObjectIdentifier().WithKey(key));
+      auto request = make_request<model::DeleteObjectsRequest>(url).WithDelete(deletion);
+      // Servers other than S3 require this checksum.
+      using Aws::Utils::HashingUtils;
+      request.SetAdditionalCustomHeaderValue(
+          "content-md5", HashingUtils::Base64Encode(HashingUtils::CalculateMD5(request.SerializePayload())));
+      auto outcome = client_.DeleteObjects(request);
+      if (outcome.IsSuccess() && !outcome.GetResult().GetErrors().empty())
+        keys.assign_range(std::views::transform(outcome.GetResult().GetErrors(), &model::Error::GetKey));
+      return outcome;
+    };
+    take_result(retry_request(send_attempt), "delete", url);
+  }
+
+  Sdk client_{read_configuration()};
 };
 
 }  // namespace

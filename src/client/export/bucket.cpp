@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/failpoint.h"
+#include "base/hash.h"
 #include "client/export/bucket_lock.h"
 #include "client/export/bucket_staging.h"
 #include "client/export/entries.h"
@@ -14,6 +15,9 @@
 
 namespace tercet {
 namespace {
+
+// Gives each write of a manifest another ETag, so the condition of a late write never holds again.
+constexpr const char* kPublicationIdMember = "publication_id";
 
 // By the path relative to the export's directory.
 using ObjectListing = std::map<std::string, ObjectInfo>;
@@ -41,25 +45,40 @@ bool is_export_entry(const Path& name, const std::set<std::string>& level_names,
   return !name.has_parent_path() || level_names.contains(get_level_name(name));
 }
 
+// Returns the URLs of the export's objects whose file name satisfies `has_name`.
+std::set<std::string> select_export_urls(const ObjectListing& objects, const std::set<std::string>& level_names,
+                                         bool (*has_name)(const std::string&)) {
+  std::set<std::string> urls;
+  for (const auto& [name, object] : objects) {
+    if (is_export_entry(name, level_names, objects) && has_name(Path(name).filename())) urls.insert(object.url);
+  }
+  return urls;
+}
+
 class ExportBucket final : public ExportStore {
  public:
   explicit ExportBucket(ExportTarget target) : ExportStore(std::move(target)), area_(staging_) {}
 
-  std::unique_ptr<StoreLock> acquire_lock() const override { return std::make_unique<BucketLock>(directory_); }
+  std::unique_ptr<StoreLock> acquire_lock() const override {
+    return std::make_unique<BucketLock>(directory_, [this] { return choose_salts(); });
+  }
 
   std::string prepare_staging() const override {
     verify_lock();
-    area_.create_area();
+    area_.create_area(parse_owner_id(target_.owner_id));
     return directory_;
   }
 
   DirectoryInventory read_inventory() const override {
+    if (target_.owner_id.empty()) return open_attempt(choose_salts()).read_inventory();
     const ObjectListing objects = list_objects();
     DirectoryInventory inventory;
     for (const BucketStaging& area : list_areas(objects)) {
       const std::optional<BucketAssembly> assembly = has_assembly(objects, area) ? area.read_assembly() : std::nullopt;
       if (assembly) record_generation(parse_manifest_text(assembly->manifest), inventory);
       if (area.get_url() == staging_) add_staged_parts(objects, assembly.value_or(BucketAssembly()), inventory);
+      // An area whose removal was interrupted may be this export's.
+      if (!inventory.has_temporary_files) inventory.has_temporary_files = !area.has_area();
     }
     add_published_export(
         read_listed_manifest(objects), std::bind_front(find_object_size, std::cref(objects)),
@@ -70,6 +89,7 @@ class ExportBucket final : public ExportStore {
   Json read_manifest() const override { return parse_manifest_text(read_text(kExportManifestName)); }
 
   Json read_own_manifest() const override {
+    if (target_.owner_id.empty()) return open_attempt(choose_salts()).read_own_manifest();
     const std::optional<BucketAssembly> assembly = area_.read_assembly();
     const Json manifest = assembly ? parse_manifest_text(assembly->manifest) : read_manifest();
     return is_own_manifest(manifest) ? manifest : Json();
@@ -106,28 +126,52 @@ class ExportBucket final : public ExportStore {
 
   void publish_export(const std::set<uint32_t>&) const override {
     evaluate_failpoint("export.before_manifest");
-    if (const std::optional<BucketAssembly> assembly = area_.read_assembly()) {
-      // The listing precedes the check, so a client that loses the lock later deletes nothing of its successor's.
-      const ObjectListing objects = list_objects();
+    const std::optional<BucketAssembly> assembly = area_.read_assembly();
+    if (!assembly) {
       verify_lock();
-      remove_other_areas(objects, /*removes_assemblies=*/true);
-      replace_objects(*assembly, objects);
-    } else if (!is_own_manifest(read_manifest())) {
-      throw_error(ErrorCode::kIo, "{} is missing", (staging_ / kAssemblyName).native());
+      // A predecessor's late deletion can remove it from a continued area. The caller then assembles again.
+      throw_error(ErrorCode::kUnavailable, "{} is missing", (staging_ / kAssemblyName).native());
     }
+    // Until its upload is aborted, a predecessor's late completion can add a part. So the next listing has them all.
+    remove_other_areas(list_objects(kStagingPrefix), /*removes_assemblies=*/true);
+    replace_objects(*assembly);
     evaluate_failpoint("export.after_manifest");
     remove_staging();
   }
 
-  void remove_staging() const override {
-    verify_lock();
-    area_.remove_area();
-  }
+  void remove_staging() const override { remove_area(area_); }
 
-  void remove_abandoned_files() const override { remove_other_areas(list_objects(), /*removes_assemblies=*/false); }
+  void remove_abandoned_files() const override {
+    remove_other_areas(list_objects(kStagingPrefix), /*removes_assemblies=*/false);
+  }
 
  private:
   void verify_lock() const { verify_bucket_lock(directory_, target_.owner_id); }
+
+  void remove_area(const BucketStaging& area) const {
+    area.remove_area([this] { verify_lock(); });
+  }
+
+  // The store has the names of `attempt`, and holds no lock.
+  ExportBucket open_attempt(BucketAttempt attempt) const {
+    attempt.lock_id = "unlocked";
+    ExportTarget target = target_;
+    target.owner_id = format_owner_id(attempt);
+    return ExportBucket(std::move(target));
+  }
+
+  // Continues this export's staging area, or else keeps its published parts. No deletion of those parts can be in
+  // flight, since one is sent only after both the area's `id` and the manifest are gone.
+  BucketAttempt choose_salts() const {
+    for (const BucketStaging& area : list_areas(list_objects(kStagingPrefix))) {
+      const std::optional<BucketAttempt> attempt = area.read_salts();
+      if (attempt && open_attempt(*attempt).staging_ == area.get_url()) return *attempt;
+    }
+    const Json manifest = read_manifest();
+    return {
+        .staging_salt = generate_name_salt(),
+        .part_salt = is_own_manifest(manifest) ? get_manifest_string(manifest, kPartSaltMember) : generate_name_salt()};
+  }
 
   // Returns an empty string if the object is absent.
   std::string read_text(std::string_view name) const {
@@ -142,10 +186,10 @@ class ExportBucket final : public ExportStore {
     return parse_manifest_text(read_listed_text(objects, kExportManifestName));
   }
 
-  ObjectListing list_objects() const {
+  ObjectListing list_objects(std::string_view name_prefix = {}) const {
     const std::string prefix = directory_ / "";
     ObjectListing objects;
-    for (const ObjectInfo& object : client_.list_objects(prefix, SIZE_MAX))
+    for (const ObjectInfo& object : client_.list_objects(prefix + std::string(name_prefix), SIZE_MAX))
       objects[object.url.substr(prefix.size())] = object;
     return objects;
   }
@@ -163,8 +207,7 @@ class ExportBucket final : public ExportStore {
     for (const BucketStaging& area : list_areas(objects)) {
       if (area.get_url() == staging_) continue;
       if (!removes_assemblies && has_assembly(objects, area)) continue;
-      verify_lock();
-      area.remove_area();
+      remove_area(area);
     }
   }
 
@@ -212,7 +255,8 @@ class ExportBucket final : public ExportStore {
   }
 
   // The old parts outlast the old manifest, so `_manifest.json` always lists one whole export.
-  void replace_objects(const BucketAssembly& assembly, const ObjectListing& objects) const {
+  void replace_objects(const BucketAssembly& assembly) const {
+    const ObjectListing objects = list_objects();
     Json manifest = parse_manifest_text(assembly.manifest);
     std::set<std::string> level_names = parse_level_names(read_listed_text(objects, kIncompleteMarkerName));
     level_names.insert(
@@ -224,57 +268,74 @@ class ExportBucket final : public ExportStore {
       new_urls.insert(directory_ / name);
       has_missing_part |= !objects.contains(name);
     }
-    std::vector<std::string> obsolete_urls;
-    std::set<std::string> marker_urls;
-    for (const auto& [name, object] : objects) {
-      if (new_urls.contains(object.url) || !is_export_entry(name, level_names, objects)) continue;
-      if (is_part_name(Path(name).filename())) obsolete_urls.push_back(object.url);
-      if (is_marker_name(Path(name).filename())) marker_urls.insert(object.url);
-    }
-    const bool needs_markers = has_missing_part || !obsolete_urls.empty() || !marker_urls.empty();
-    marker_urls.insert_range(std::views::transform(new_urls, get_marker_name));
-    marker_urls.insert_range(std::views::transform(obsolete_urls, get_marker_name));
+    std::set<std::string> part_urls = select_export_urls(objects, level_names, is_part_name);
+    part_urls.insert_range(new_urls);
+    const std::set<std::string> old_marker_urls = select_export_urls(objects, level_names, is_marker_name);
+    const bool needs_markers = has_missing_part || part_urls != new_urls || !old_marker_urls.empty();
     const std::string first_marker_url = directory_ / kIncompleteMarkerName;
-    marker_urls.erase(first_marker_url);
-    const std::vector other_marker_urls(std::from_range, marker_urls);
-
+    std::set<std::string> marker_urls;
+    // The check follows the listing, so a client that loses the lock later deletes nothing of its successor's.
+    verify_lock();
     if (needs_markers) {
-      const std::string content = format_marker_content(level_names);
-      verify_lock();
-      client_.write_object(first_marker_url, content);
-      run_object_requests(other_marker_urls.size(),
-                          [&](size_t index) { client_.write_object(other_marker_urls[index], content); });
+      const std::string salt = generate_name_salt();
+      for (const std::string& url : part_urls) marker_urls.insert(get_marker_name(url, salt));
+      marker_urls.erase(first_marker_url);
+      write_markers({std::from_range, marker_urls}, format_marker_content(level_names));
     }
-    complete_uploads(assembly, manifest);
+    const ObjectListing completed_objects = complete_uploads(assembly, manifest);
+    // A completion that was running during its upload's abort can end after the first listing.
+    part_urls.merge(select_export_urls(completed_objects, level_names, is_part_name));
+    std::erase_if(part_urls, [&](const std::string& url) { return new_urls.contains(url); });
+    manifest[kPublicationIdMember] = generate_random_id();
     const auto old_manifest = objects.find(std::string(kExportManifestName));
     if (!client_.try_replace_object(directory_ / kExportManifestName, format_json(manifest, 1) + '\n',
-                                    old_manifest == objects.end() ? "" : old_manifest->second.etag))
-      throw_export_conflict(directory_);
+                                    old_manifest == objects.end() ? "" : old_manifest->second.etag)) {
+      verify_lock();
+      // A predecessor's late write has replaced it. The caller then publishes again.
+      throw_error(ErrorCode::kUnavailable, "{} has changed", (directory_ / kExportManifestName).native());
+    }
     evaluate_failpoint("export.before_object_deletion");
     verify_lock();
-    client_.delete_objects(obsolete_urls);
+    client_.delete_objects({std::from_range, part_urls});
     if (!needs_markers) return;
     std::this_thread::sleep_for(kListingGracePeriod);  // MinIO's listing of even one page is no snapshot.
+    marker_urls.insert_range(old_marker_urls);
+    marker_urls.erase(first_marker_url);
     verify_lock();
-    client_.delete_objects(other_marker_urls);
+    client_.delete_objects({std::from_range, marker_urls});
     client_.delete_objects({first_marker_url});
   }
 
-  // Also gives the files of an incremental export their ETags, which an open upload does not have.
-  void complete_uploads(const BucketAssembly& assembly, Json& manifest) const {
+  // Writes kIncompleteMarkerName, and then `urls`. They are copies of an object that a successor deletes, so a late
+  // request writes no marker.
+  void write_markers(const std::vector<std::string>& urls, const std::string& content) const {
+    const std::string source_url = get_marker_source_url(directory_, target_.owner_id);
+    client_.write_object(source_url, content);
+    verify_lock();
+    const auto copy_marker = [&](const std::string& url) {
+      if (!client_.try_copy_object(source_url, url)) throw_export_conflict(directory_);
+    };
+    copy_marker(directory_ / kIncompleteMarkerName);
+    run_object_requests(urls.size(), [&](size_t index) { copy_marker(urls[index]); });
+  }
+
+  // Also gives the files of an incremental export their ETags, which an open upload does not have. Returns the listing
+  // that follows the completions.
+  ObjectListing complete_uploads(const BucketAssembly& assembly, Json& manifest) const {
     const Json& parts = manifest["parts"];
     run_object_requests(parts.size(), [&](size_t index) {
       const auto entry = assembly.uploads.find(directory_ / parts[index]["file"].get<std::string>());
       if (entry != assembly.uploads.end()) client_.complete_upload(entry->second);
       evaluate_failpoint("export.after_install");
     });
-    const ObjectListing objects = list_objects();
+    ObjectListing objects = list_objects();
     for (const Json& part : parts) {
       const std::string name = part["file"];
       if (find_object_size(objects, name) != part.at("size_bytes").get<uint64_t>())
         throw_error(ErrorCode::kIo, "{} is missing, or differs from size_bytes", (directory_ / name).native());
     }
     set_file_versions(manifest, [&](const std::string& name) { return objects.at(name).etag; });
+    return objects;
   }
 
   ObjectClient& client_ = get_object_client();

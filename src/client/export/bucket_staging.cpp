@@ -1,6 +1,7 @@
 #include "client/export/bucket_staging.h"
 
 #include <deque>
+#include <mutex>
 #include <ranges>
 
 #include "base/stored_record.h"
@@ -15,6 +16,11 @@ constexpr std::string_view kPartsPrefix = "parts/";
 
 std::string read_etag(const ObjectUpload& upload) {
   return get_object_client().find_object(upload.url).value_or(ObjectInfo()).etag;
+}
+
+// `name` is relative to the export's directory.
+std::string get_upload_record_url(const BucketStaging& staging, const Path& name) {
+  return staging.get_url() / kUploadsPrefix / get_hidden_path(name);
 }
 
 class BucketStager final : public PartStager {
@@ -34,7 +40,7 @@ class BucketStager final : public PartStager {
     }
     const Bytes record =
         encode_stored_record(StagedUploads{index_, report_hash, std::move(files), {std::from_range, uploads_}});
-    get_object_client().write_object(staging_.get_url() / kPartsPrefix / std::to_string(index_), view_text(record));
+    get_object_client().write_object(get_part_record_url(), view_text(record));
     remove_late_writes();
   }
 
@@ -64,11 +70,19 @@ class BucketStager final : public PartStager {
     return uploads_.emplace_back(staging_.create_upload(staging_.get_url().parent_path() / name));
   }
 
-  // A task can outlast its export, whose removal of the area then misses the task's writes.
+  std::string get_part_record_url() const { return staging_.get_url() / kPartsPrefix / std::to_string(index_); }
+
+  // A task can outlast its export, whose removal of the area then misses the task's writes. It holds no lock, so it
+  // aborts no upload but its own: a repair may be uploading to the same key.
   void remove_late_writes() const {
     if (staging_.has_area()) return;
-    for (const ObjectUpload& upload : uploads_) get_object_client().abort_uploads(upload.url);
-    staging_.remove_area();
+    for (const ObjectUpload& upload : uploads_) get_object_client().abort_upload(upload);
+    std::vector urls = {get_part_record_url()};
+    for (const Path name : names_) {
+      urls.push_back(get_upload_record_url(staging_, name));
+      if (is_staging_name(*name.begin())) urls.push_back(staging_.get_url().parent_path() / name);
+    }
+    get_object_client().delete_objects(urls);
   }
 
   BucketStaging staging_;
@@ -81,30 +95,46 @@ class BucketStager final : public PartStager {
 
 }  // namespace
 
-void BucketStaging::create_area() const {
-  if (!has_area()) get_object_client().write_object(url_ / kIdName, "");
+void BucketStaging::create_area(BucketAttempt attempt) const {
+  attempt.lock_id.clear();
+  if (!has_area()) get_object_client().write_object(url_ / kIdName, format_owner_id(attempt));
 }
 
 bool BucketStaging::has_area() const { return get_object_client().find_object(url_ / kIdName).has_value(); }
 
-void BucketStaging::remove_area() const {
+std::optional<BucketAttempt> BucketStaging::read_salts() const {
+  return get_object_client().read_object(url_ / kIdName).transform([](const ObjectContent& id) {
+    return parse_owner_id(id.bytes);
+  });
+}
+
+void BucketStaging::remove_area(const std::function<void()>& verify_lock) const {
   ObjectClient& client = get_object_client();
+  verify_lock();
   client.delete_objects({url_ / kIdName, url_ / kAssemblyName});
   const std::vector urls(std::from_range,
                          client.list_objects(url_ / "", SIZE_MAX) | std::views::transform(&ObjectInfo::url));
   const std::string prefix = url_ / kUploadsPrefix;
+  std::vector<ObjectUpload> uploads;
+  std::mutex mutex;
   run_object_requests(urls.size(), [&](size_t index) {
     if (!urls[index].starts_with(prefix)) return;
     const Path record = urls[index].substr(prefix.size());
-    if (record.has_filename())
-      client.abort_uploads(url_.parent_path() / record.parent_path() / record.stem().native().substr(1));
+    if (!record.has_filename()) return;
+    const auto open_uploads =
+        client.list_uploads(url_.parent_path() / record.parent_path() / record.stem().native().substr(1));
+    const std::lock_guard lock(mutex);
+    uploads.append_range(open_uploads);
   });
+  // So `id` was deleted and the uploads were listed under the lock, and no successor uses what is removed below.
+  verify_lock();
+  run_object_requests(uploads.size(), [&](size_t index) { client.abort_upload(uploads[index]); });
   client.delete_objects(urls);
 }
 
 ObjectUpload BucketStaging::create_upload(const std::string& url) const {
   const Path name = url.substr(url_.parent_path().native().size() + 1);
-  get_object_client().write_object(url_ / kUploadsPrefix / get_hidden_path(name), "");
+  get_object_client().write_object(get_upload_record_url(*this, name), "");
   return get_object_client().create_upload(url);
 }
 

@@ -1,13 +1,14 @@
 // The staging area of an export to a bucket. A staged file is an open multipart upload to its final key, which no
 // reader sees and which publication completes without a copy. The objects below the area's prefix are:
 //
-//   id                        Exists while tasks may stage files.
+//   id                        The salts, as an owner ID without a lock ID. Exists while tasks may stage files.
 //   uploads/DIR/_NAME.tmp     Empty. Precedes each upload to DIR/NAME, since MinIO lists uploads only by key.
 //   parts/INDEX               The files and uploads of a staged part.
 //   files/TASK_ID-N           Late rows and merged files, which must be readable before publication.
 //   assembly                  The manifest, and the upload of each file.
 #pragma once
 
+#include "client/export/bucket_attempt.h"
 #include "client/export/store.h"
 #include "formats/objects/object_client.h"
 
@@ -33,10 +34,12 @@ class BucketStaging {
   explicit BucketStaging(Path url) : url_(std::move(url)) {}
 
   const Path& get_url() const { return url_; }
-  void create_area() const;
+  void create_area(BucketAttempt attempt) const;
   bool has_area() const;
-  // Aborts the recorded uploads, and deletes every object.
-  void remove_area() const;
+  // Returns nothing once the area's removal has begun.
+  std::optional<BucketAttempt> read_salts() const;
+  // Aborts the recorded uploads, and deletes every object. `verify_lock` throws if the caller has lost the lock.
+  void remove_area(const std::function<void()>& verify_lock) const;
 
   // `url` is below the export's directory.
   ObjectUpload create_upload(const std::string& url) const;

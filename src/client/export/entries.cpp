@@ -16,9 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Readers of a Parquet directory skip names that start with an underscore.
-constexpr std::string_view kStagingPrefix = "_staging-";
-
 bool is_part_or_hidden_name(const std::string& name) {
   return is_part_name(name.starts_with('_') && name.ends_with(".tmp") ? Path(name.substr(1)).stem().string() : name);
 }

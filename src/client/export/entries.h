@@ -9,6 +9,9 @@
 
 namespace tercet {
 
+// Readers of a Parquet directory skip names that start with an underscore.
+inline constexpr std::string_view kStagingPrefix = "_staging-";
+
 // The next version of the directory, within the staging directory.
 inline constexpr std::string_view kAssemblyName = "assembly";
 

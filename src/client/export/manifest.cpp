@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/message.h"
+#include "client/export/bucket_attempt.h"
 #include "client/export/partition_writer.h"
 
 namespace tercet {
@@ -117,6 +118,8 @@ Json build_manifest(const PartListing& job, const ExportTarget& target, const st
                    {"part_count", parts.size()},
                    {"checksum", result.value("checksum", Json())}});
   if (target.has_text_addresses) manifest["addresses"] = "text";
+  if (const std::string salt = parse_owner_id(target.owner_id).part_salt; !salt.empty())
+    manifest[kPartSaltMember] = salt;
   manifest["parts"] = std::move(parts);
   if (!content.origin) return manifest;
   manifest[kIncrementalMember] = {{"result", result},

@@ -20,7 +20,10 @@ std::string format_marker_content(const std::set<std::string>& level_names) {
   return content;
 }
 
-std::string get_marker_name(const Path& name) { return (name.parent_path() / kMarkerStem) += name.extension(); }
+std::string get_marker_name(const Path& name, std::string_view salt) {
+  return name.parent_path() /
+         format_text("{}{}{}{}", kMarkerStem, salt.empty() ? "" : "-", salt, name.extension().native());
+}
 
 MarkerWriter::MarkerWriter(Path directory, const Path& staging, const std::set<std::string>& level_names)
     : directory_(std::move(directory)),

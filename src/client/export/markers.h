@@ -15,8 +15,8 @@ namespace tercet {
 inline constexpr Duration kListingGracePeriod = 1s;
 
 std::string format_marker_content(const std::set<std::string>& level_names);
-// Returns the marker that has the directory and the format of the part `name`.
-std::string get_marker_name(const Path& name);
+// Returns the marker that has the directory and the format of the part `name`, and `salt` in its name.
+std::string get_marker_name(const Path& name, std::string_view salt = {});
 
 class MarkerWriter {
  public:

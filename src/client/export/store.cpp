@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "base/object_url.h"
 #include "client/export/bucket.h"
+#include "client/export/bucket_attempt.h"
 #include "client/export/directory.h"
 #include "client/export/entries.h"
 #include "formats/export_layout.h"
@@ -73,8 +74,8 @@ std::string shorten_partition(std::string_view partition) {
 
 std::string format_part_name(uint32_t index, const ExportTarget& target) {
   const auto format_name = get_format_name(target.format);
-  return format_text("part-{:06}-{}.{}", index, format_export_key(target.export_id, get_encoding_name(target)),
-                     format_name);
+  const std::string salted_id = target.export_id + parse_owner_id(target.owner_id).part_salt;
+  return format_text("part-{:06}-{}.{}", index, format_export_key(salted_id, get_encoding_name(target)), format_name);
 }
 
 uint32_t get_part_index(const Json& manifest_part) {
@@ -98,7 +99,8 @@ void throw_export_conflict(const Path& directory) {
 
 ExportStore::ExportStore(ExportTarget target) : target_(std::move(target)), directory_(target_.directory) {
   check_input(target_.format <= OutputFormat::kRaw, "unknown output format {}", std::to_underlying(target_.format));
-  staging_ = get_staging_path(directory_, target_.export_id, get_encoding_name(target_));
+  staging_ = get_staging_path(directory_, target_.export_id + parse_owner_id(target_.owner_id).staging_salt,
+                              get_encoding_name(target_));
 }
 
 Path ExportStore::resolve_source(const std::string& source) const {

@@ -52,6 +52,8 @@ class ObjectClient {
   // Writes only if the object has `expected_etag`, or is absent if that is empty. Returns the new ETag.
   virtual std::optional<std::string> try_replace_object(const std::string& url, std::string_view bytes,
                                                         const std::string& expected_etag) = 0;
+  // Returns false, and writes nothing, if `source_url` is absent.
+  virtual bool try_copy_object(const std::string& source_url, const std::string& url) = 0;
   // `urls` are in one bucket, and need not exist.
   virtual void delete_objects(const std::vector<std::string>& urls) = 0;
 
@@ -61,8 +63,10 @@ class ObjectClient {
   virtual bool is_upload_open(const ObjectUpload& upload) = 0;
   // Does nothing if the upload is no longer open, as after a lost response.
   virtual void complete_upload(const ObjectUpload& upload) = 0;
-  // Aborts every open upload of exactly this URL.
-  virtual void abort_uploads(const std::string& url) = 0;
+  // Returns the open uploads of exactly this URL, without their parts.
+  virtual std::vector<ObjectUpload> list_uploads(const std::string& url) = 0;
+  // Does nothing if the upload is no longer open.
+  virtual void abort_upload(const ObjectUpload& upload) = 0;
 };
 
 ObjectClient& get_object_client();

@@ -1,0 +1,261 @@
+"""Requests of an export to a bucket that take effect after its lock is gone, or that fail transiently."""
+
+import contextlib
+import re
+import threading
+from unittest import mock
+
+import pytest
+import test_object_storage
+from support.exports import MANIFEST_NAME, store_sort
+from support.s3_proxy import make_error_response, run_proxy
+from test_incremental_sort import JOBS, Nights
+from test_object_storage import JOB, SMALL_JOB, check_objects, count_listed_rows, read_manifest, wait_for_objects
+
+minio, url = test_object_storage.minio, test_object_storage.url
+EMPTY_RESPONSE = 200, {}, b'<?xml version="1.0" encoding="UTF-8"?>\n'
+
+
+@pytest.fixture(scope="module")
+def cluster(minio, start_module_cluster):
+    cluster = test_object_storage.start_export_cluster(start_module_cluster)
+    cluster.set_failpoint("export.expire_bucket_lock", "enable")
+    return cluster
+
+
+class Export:
+    def __init__(self, cluster, minio, url, job):
+        self.cluster, self.minio, self.url, self.job = cluster, minio, url, job
+        self.report = store_sort(cluster, job)
+        self.command = ["export", self.report["job_id"], "--output", url]
+
+    def run_export(self, handle_request=lambda request: request.forward_to_server()):
+        with use_proxy(self.cluster, self.minio, handle_request):
+            self.cluster.run_command(*self.command)
+
+    def check_objects(self):
+        check_objects(self.cluster, self.minio, self.job, self.report, self.url)
+
+    def kill_at_request(self, is_target):
+        """Return the first request that satisfies `is_target`. It has not reached the server."""
+        requests, is_captured = [], threading.Event()
+
+        def handle_request(request):
+            if not is_target(request):
+                return request.forward_to_server()
+            requests.append(request)
+            is_captured.set()
+            return None
+
+        with use_proxy(self.cluster, self.minio, handle_request):
+            process = self.cluster.start_command(*self.command)
+            assert is_captured.wait(self.cluster.timeout_seconds)
+            process.kill()
+            process.wait()
+        return requests[0]
+
+    def run_with_action(self, is_target, action):
+        """Call `action` before the first request that satisfies `is_target`, and delay the others until it returns."""
+        lock, results = threading.Lock(), []
+
+        def handle_request(request):
+            if is_target(request):
+                with lock:
+                    if not results:
+                        results.append(action())
+            return request.forward_to_server()
+
+        self.run_export(handle_request)
+        return results[0]
+
+
+@pytest.fixture
+def monday(cluster, minio, url):
+    export = Export(cluster, minio, url, SMALL_JOB)
+    export.run_export()
+    return export
+
+
+@pytest.fixture
+def tuesday(cluster, minio, url):
+    return Export(cluster, minio, url, JOB)
+
+
+@contextlib.contextmanager
+def use_proxy(cluster, minio, handle_request):
+    with (
+        run_proxy(minio.address, handle_request) as endpoint,
+        mock.patch.dict(cluster.environment, AWS_ENDPOINT_URL=endpoint),
+    ):
+        yield
+
+
+def is_deletion(request):
+    return request.method == "POST" and "?delete" in request.path
+
+
+def is_part_deletion(request):
+    return is_deletion(request) and b"/part-0" in request.body
+
+
+def is_part_upload(request):
+    return request.method == "PUT" and "partNumber" in request.path
+
+
+def is_completion(request):
+    return request.method == "POST" and "uploadId=" in request.path
+
+
+def is_abort(request):
+    return request.method == "DELETE" and "uploadId=" in request.path
+
+
+def is_manifest_write(request):
+    return request.method == "PUT" and request.path.endswith(MANIFEST_NAME)
+
+
+def is_marker_write(request):
+    return request.method == "PUT" and "part-incomplete" in request.path
+
+
+def is_listing(request):
+    return "list-type" in request.path
+
+
+def test_a_late_deletion_removes_no_part_of_a_later_export(monday, tuesday):
+    request = tuesday.kill_at_request(is_part_deletion)
+    monday.run_export()
+    assert request.forward_to_server()[0] == 200
+    assert {part["file"] for part in read_manifest(monday.minio, monday.url)["parts"]} <= set(
+        monday.minio.list_names(monday.url)
+    )
+    monday.check_objects()
+
+
+def test_a_late_completion_adds_no_part_to_a_later_export(minio, url, monday, tuesday):
+    request = tuesday.kill_at_request(is_completion)
+    assert monday.run_with_action(is_abort, request.forward_to_server)[0] == 200
+    assert count_listed_rows(minio, url) == monday.report["result"]["record_count"]
+    monday.check_objects()
+
+
+@pytest.mark.parametrize("is_target", [is_marker_write, is_manifest_write])
+def test_a_late_write_does_not_change_a_later_export(monday, tuesday, is_target):
+    request = tuesday.kill_at_request(is_target)
+    monday.run_export()
+    assert request.forward_to_server()[0] in (404, 412)
+    monday.check_objects()
+
+
+def test_a_late_manifest_does_not_fail_a_running_export(monday, tuesday):
+    request = tuesday.kill_at_request(is_manifest_write)
+    assert monday.run_with_action(is_manifest_write, request.forward_to_server)[0] == 200
+    monday.check_objects()
+
+
+@pytest.mark.parametrize("is_target", [is_part_upload, is_completion, is_manifest_write])
+def test_repeated_deletions_of_earlier_exports_do_not_affect_a_running_one(minio, url, monday, tuesday, is_target):
+    """They name a lock, staging objects, markers and parts, also of the running export's job."""
+    deletions = []
+
+    def record_deletion(request):
+        if is_deletion(request):
+            deletions.append(request)
+        return request.forward_to_server()
+
+    def repeat_deletions():
+        for request in deletions:
+            request.forward_to_server()
+        return count_listed_rows(minio, url)
+
+    tuesday.run_export(record_deletion)
+    monday.run_export(record_deletion)
+    row_count = tuesday.run_with_action(is_target, repeat_deletions)
+    assert row_count == (monday.report["result"]["record_count"] if is_target is is_part_upload else None)
+    tuesday.check_objects()
+
+
+def test_a_late_deletion_of_a_continued_staging_area_does_not_fail_the_export(monday, tuesday):
+    tuesday.kill_at_request(is_marker_write)
+    request = monday.kill_at_request(lambda request: is_deletion(request) and b"/assembly" in request.body)
+    has_assembled = threading.Event()
+
+    def is_assembly_read(request):
+        if request.method == "PUT" and request.path.endswith("/assembly"):
+            has_assembled.set()
+        return has_assembled.is_set() and request.method == "GET" and request.path.endswith("/assembly")
+
+    tuesday.run_with_action(is_assembly_read, request.forward_to_server)
+    tuesday.check_objects()
+
+
+def throttle_each_key(request):
+    keys = re.findall(b"<Key>.*?</Key>", request.body)
+    errors = b"".join(b"<Error>" + key + b"<Code>SlowDown</Code></Error>" for key in keys)
+    return 200, {}, b"<DeleteResult>" + errors + b"</DeleteResult>"
+
+
+def make_fault_handler(is_target, make_response, failure_count, failed_requests):
+    """The handler fails the first `failure_count` targets that have the path of the first."""
+
+    def handle_request(request):
+        if is_target(request) and len(failed_requests) < failure_count and failed_requests[:1] in ([], [request.path]):
+            failed_requests.append(request.path)
+            return make_response(request)
+        return request.forward_to_server()
+
+    return handle_request
+
+
+@pytest.mark.parametrize(
+    ("is_target", "make_response", "failure_count"),
+    [
+        pytest.param(is_completion, lambda _: EMPTY_RESPONSE, 2, id="empty_completion"),
+        pytest.param(is_listing, lambda _: EMPTY_RESPONSE, 3, id="empty_listing"),
+        pytest.param(is_part_deletion, lambda _: EMPTY_RESPONSE, 2, id="empty_deletion"),
+        pytest.param(
+            is_manifest_write, lambda _: make_error_response(409, "ConditionalRequestConflict"), 2, id="conflict"
+        ),
+        pytest.param(is_part_deletion, throttle_each_key, 4, id="throttled_keys"),
+        pytest.param(lambda _: True, lambda _: None, 9, id="first_request"),
+    ],
+)
+def test_a_transient_failure_is_retried(monday, tuesday, is_target, make_response, failure_count):
+    failed_requests = []
+    tuesday.run_export(make_fault_handler(is_target, make_response, failure_count, failed_requests))
+    assert len(failed_requests) >= failure_count
+    tuesday.check_objects()
+
+
+def test_a_copy_with_an_empty_result_is_retried(cluster, minio, url, tmp_path):
+    nights = Nights(cluster, tmp_path, "client", {"plain": JOBS["plain"]}, "parquet")
+    nights.options[1] = url
+    nights.ingest_days([0])
+    cluster.run_command(*nights.make_command())
+    nights.ingest_days([1])
+    failed_requests = []
+
+    def is_part_copy(request):
+        return is_part_upload(request) and "x-amz-copy-source" in request.headers
+
+    def cut_result(request):
+        request.forward_to_server()
+        return EMPTY_RESPONSE
+
+    with use_proxy(cluster, minio, make_fault_handler(is_part_copy, cut_result, 1, failed_requests)):
+        report = cluster.run_json(*nights.make_command())
+    assert failed_requests
+    wait_for_objects(minio, f"{url}/plain")
+    minio.download_directory(url, tmp_path / "client/output")
+    nights.check_exports(report)
+
+
+def test_a_partition_value_that_xml_cannot_hold_is_exported_and_replaced(cluster, minio, url, tmp_path):
+    (tmp_path / "hosts.csv").write_text("host,n\na b,1\nx\uffff,2\n")
+    cluster.run_command("ingest", "hosts", tmp_path / "hosts.csv")
+    command = ["sort", "hosts", "--key", "n", "--partition-by", "host", "--output", url]
+    cluster.run_command(*command)
+    assert cluster.run_json("ingest", "hosts_copy", url)["record_count"] == 2
+    cluster.run_command(*command, "--where", "n = 1")
+    manifest = read_manifest(minio, f"{url}/sort")
+    assert minio.list_names(f"{url}/sort") == [MANIFEST_NAME, manifest["parts"][0]["file"]]
