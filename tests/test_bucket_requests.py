@@ -10,7 +10,15 @@ import test_object_storage
 from support.exports import MANIFEST_NAME, store_sort
 from support.s3_proxy import make_error_response, run_proxy
 from test_incremental_sort import JOBS, Nights
-from test_object_storage import JOB, SMALL_JOB, check_objects, count_listed_rows, read_manifest, wait_for_objects
+from test_object_storage import (
+    JOB,
+    SMALL_JOB,
+    check_objects,
+    count_listed_rows,
+    make_command,
+    read_manifest,
+    wait_for_objects,
+)
 
 minio, url = test_object_storage.minio, test_object_storage.url
 EMPTY_RESPONSE = 200, {}, b'<?xml version="1.0" encoding="UTF-8"?>\n'
@@ -118,18 +126,24 @@ def is_marker_write(request):
     return request.method == "PUT" and "part-incomplete" in request.path
 
 
-def is_listing(request):
-    return "list-type" in request.path
-
-
-def test_a_late_deletion_removes_no_part_of_a_later_export(monday, tuesday):
+def test_a_late_deletion_removes_no_part_of_a_later_export(minio, url, monday, tuesday):
     request = tuesday.kill_at_request(is_part_deletion)
     monday.run_export()
     assert request.forward_to_server()[0] == 200
-    assert {part["file"] for part in read_manifest(monday.minio, monday.url)["parts"]} <= set(
-        monday.minio.list_names(monday.url)
-    )
+    assert count_listed_rows(minio, url) == monday.report["result"]["record_count"]
     monday.check_objects()
+
+
+@pytest.mark.parametrize("options", [[], ["--distributed"]])
+def test_a_late_deletion_removes_no_part_of_a_repair(cluster, minio, url, options):
+    report = cluster.run_json(*make_command(cluster, SMALL_JOB, url, *options))
+    request = Export(cluster, minio, f"{url}/sorted", JOB).kill_at_request(is_part_deletion)
+    for name in minio.list_names(url):
+        minio.delete_object(f"{url}/{name}")
+    cluster.run_command("batch", "repair", report["batch_id"], "--output", url, *options)
+    request.forward_to_server()
+    assert count_listed_rows(minio, f"{url}/sorted") == report["jobs"][0]["result"]["record_count"]
+    check_objects(cluster, minio, SMALL_JOB, report["jobs"][0], f"{url}/sorted")
 
 
 def test_a_late_completion_adds_no_part_to_a_later_export(minio, url, monday, tuesday):
@@ -211,7 +225,6 @@ def make_fault_handler(is_target, make_response, failure_count, failed_requests)
     ("is_target", "make_response", "failure_count"),
     [
         pytest.param(is_completion, lambda _: EMPTY_RESPONSE, 2, id="empty_completion"),
-        pytest.param(is_listing, lambda _: EMPTY_RESPONSE, 3, id="empty_listing"),
         pytest.param(is_part_deletion, lambda _: EMPTY_RESPONSE, 2, id="empty_deletion"),
         pytest.param(
             is_manifest_write, lambda _: make_error_response(409, "ConditionalRequestConflict"), 2, id="conflict"
@@ -225,6 +238,17 @@ def test_a_transient_failure_is_retried(monday, tuesday, is_target, make_respons
     tuesday.run_export(make_fault_handler(is_target, make_response, failure_count, failed_requests))
     assert len(failed_requests) >= failure_count
     tuesday.check_objects()
+
+
+def test_an_empty_listing_response_hides_no_object(cluster, minio, url):
+    minio.write_object(f"{url}/keys.csv", b"key\n1\n2\n")
+    failed_requests = []
+    handle_request = make_fault_handler(
+        lambda request: "list-type" in request.path, lambda _: EMPTY_RESPONSE, 2, failed_requests
+    )
+    with use_proxy(cluster, minio, handle_request):
+        assert cluster.run_json("ingest", "listed", url)["record_count"] == 2
+    assert len(failed_requests) == 2
 
 
 def test_a_copy_with_an_empty_result_is_retried(cluster, minio, url, tmp_path):

@@ -1,5 +1,6 @@
 #include "protocol/export_protocol.h"
 
+#include "base/feature_version.h"
 #include "base/hash.h"
 
 namespace tercet {
@@ -104,14 +105,22 @@ PartLayout parse_part_layout(const Json& document) {
   return layout;
 }
 
+// The leader's listings tell a client the cluster's feature version, which it needs before its first RPC message.
+template <class Message>
+constexpr bool kHasFeatureVersion = std::same_as<Message, PartListing> || std::same_as<Message, PartExchangeResponse>;
+
 template <class Message>
 Json format_export_message(const Message& message) {
-  return message;
+  Json document = message;
+  if (kHasFeatureVersion<Message>) document["feature_version"] = get_cluster_feature_version();
+  return document;
 }
 
 template <class Message>
 Message parse_export_message(const Json& document) {
   try {
+    if (kHasFeatureVersion<Message>)
+      observe_cluster_feature_version(std::min(document.value("feature_version", 0U), kNewestFeatureVersion));
     return document.get<Message>();
   } catch (const Json::exception& exception) {
     throw_error(ErrorCode::kInvalidInput, "malformed export message: {}", exception.what());

@@ -43,7 +43,8 @@ bool classify_response(Outcome& outcome) {
     // The SDK does not retry an error whose name it does not know, such as that of a MinIO that is starting. Status 409
     // reports a concurrent request for the key, and not a failed condition.
     return error.ShouldRetry() || Aws::Http::IsRetryableHttpResponseCode(error.GetResponseCode()) ||
-           error.GetResponseCode() == Aws::Http::HttpResponseCode::CONFLICT || error.GetExceptionName() == "Xml Parse Error";
+           error.GetResponseCode() == Aws::Http::HttpResponseCode::CONFLICT ||
+           error.GetExceptionName() == "Xml Parse Error";
   }
   const auto set_error = [&](const std::string& name, const std::string& message, bool is_transient) {
     Aws::S3::S3Error error(Aws::Client::AWSError(Aws::S3::S3Errors::UNKNOWN, name, message, is_transient));
@@ -81,7 +82,8 @@ auto retry_request(const auto& send_attempt) {
     if (retry_count == kSilentRetryCount) report_retries(outcome.GetError());
     const int max_delay_ms = std::min(50 << std::min(retry_count, 6), 2000);
     std::random_device device;
-    std::this_thread::sleep_for(std::chrono::milliseconds(std::uniform_int_distribution(max_delay_ms / 2, max_delay_ms)(device)));
+    std::this_thread::sleep_for(
+        std::chrono::milliseconds(std::uniform_int_distribution(max_delay_ms / 2, max_delay_ms)(device)));
   }
 }
 

@@ -6,7 +6,9 @@
 
 namespace tercet {
 
-std::string generate_name_salt() { return get_cluster_feature_version() >= kNameSaltVersion ? generate_random_id() : ""; }
+std::string generate_name_salt() {
+  return get_cluster_feature_version() >= kNameSaltVersion ? generate_random_id() : "";
+}
 
 std::string format_owner_id(const BucketAttempt& attempt) {
   if (attempt.staging_salt.empty() && attempt.part_salt.empty()) return attempt.lock_id;
@@ -16,7 +18,8 @@ std::string format_owner_id(const BucketAttempt& attempt) {
 BucketAttempt parse_owner_id(const std::string& owner_id) {
   BucketAttempt attempt;
   std::istringstream stream(owner_id);
-  for (std::string* field : {&attempt.lock_id, &attempt.staging_salt, &attempt.part_salt}) std::getline(stream, *field, '/');
+  for (std::string* field : {&attempt.lock_id, &attempt.staging_salt, &attempt.part_salt})
+    std::getline(stream, *field, '/');
   return attempt;
 }
 

@@ -1,0 +1,36 @@
+"""Exports to a bucket that have the names of release 0.4.0, which a cluster writes until it is finalized."""
+
+import signal
+
+import pytest
+import test_object_storage
+import test_upgrade
+from support.exports import store_sort
+from test_object_storage import JOB, ROW_COUNT, SCHEMA, SMALL_JOB, check_objects, generate_rows, read_manifest
+
+minio, url, cluster = test_object_storage.minio, test_object_storage.url, test_upgrade.cluster
+
+
+@pytest.mark.parametrize("cluster", [("0.3.1", 1)], indirect=True, ids=str)
+def test_an_export_without_salts_is_repaired_continued_and_replaced(minio, url, cluster):
+    cluster.run_command("cluster", "up")
+    cluster.ingest_table("events", generate_rows(ROW_COUNT), SCHEMA)
+    cluster.set_failpoint("export.expire_bucket_lock", "enable")
+    report, small_report = store_sort(cluster, JOB), store_sort(cluster, SMALL_JOB)
+    cluster.run_command("export", report["job_id"], "--output", f"{url}/repaired")
+    for name in ["continued", "replaced"]:
+        cluster.set_failpoint("export.after_install", "once crash")
+        cluster.run_command("export", report["job_id"], "--output", f"{url}/{name}", expected_status=-signal.SIGKILL)
+    manifest = read_manifest(minio, f"{url}/repaired")
+    assert "part_salt" not in manifest
+    minio.delete_object(f"{url}/repaired/{manifest['parts'][0]['file']}")
+
+    cluster.run_command("cluster", "finalize")
+    for name in ["repaired", "continued"]:
+        cluster.run_command("export", report["job_id"], "--output", f"{url}/{name}")
+        assert read_manifest(minio, f"{url}/{name}")["parts"] == manifest["parts"]
+        check_objects(cluster, minio, JOB, report, f"{url}/{name}")
+    for name in ["repaired", "replaced"]:
+        cluster.run_command("export", small_report["job_id"], "--output", f"{url}/{name}")
+        assert "part_salt" in read_manifest(minio, f"{url}/{name}")
+        check_objects(cluster, minio, SMALL_JOB, small_report, f"{url}/{name}")
