@@ -14,9 +14,10 @@ minio, url, cluster = test_object_storage.minio, test_object_storage.url, test_u
 @pytest.mark.parametrize("cluster", [("0.3.1", 1)], indirect=True, ids=str)
 def test_an_export_without_salts_is_repaired_continued_and_replaced(minio, url, cluster):
     cluster.run_command("cluster", "up")
-    cluster.ingest_table("events", generate_rows(ROW_COUNT), SCHEMA)
+    cluster.ingest_table("keys", generate_rows(ROW_COUNT), SCHEMA)
     cluster.set_failpoint("export.expire_bucket_lock", "enable")
-    report, small_report = store_sort(cluster, JOB), store_sort(cluster, SMALL_JOB)
+    job, small_job = JOB | {"dataset": "keys"}, SMALL_JOB | {"dataset": "keys"}
+    report, small_report = store_sort(cluster, job), store_sort(cluster, small_job)
     cluster.run_command("export", report["job_id"], "--output", f"{url}/repaired")
     for name in ["continued", "replaced"]:
         cluster.set_failpoint("export.after_install", "once crash")
@@ -29,8 +30,8 @@ def test_an_export_without_salts_is_repaired_continued_and_replaced(minio, url, 
     for name in ["repaired", "continued"]:
         cluster.run_command("export", report["job_id"], "--output", f"{url}/{name}")
         assert read_manifest(minio, f"{url}/{name}")["parts"] == manifest["parts"]
-        check_objects(cluster, minio, JOB, report, f"{url}/{name}")
+        check_objects(cluster, minio, job, report, f"{url}/{name}")
     for name in ["repaired", "replaced"]:
         cluster.run_command("export", small_report["job_id"], "--output", f"{url}/{name}")
         assert "part_salt" in read_manifest(minio, f"{url}/{name}")
-        check_objects(cluster, minio, SMALL_JOB, small_report, f"{url}/{name}")
+        check_objects(cluster, minio, small_job, small_report, f"{url}/{name}")
