@@ -27,11 +27,13 @@ def test_an_export_without_salts_is_repaired_continued_and_replaced(minio, url, 
     minio.delete_object(f"{url}/repaired/{manifest['parts'][0]['file']}")
 
     cluster.run_command("cluster", "finalize")
+    # All three precede the checks, which require that the server has no open upload under any prefix.
+    for name, job_report in [("repaired", report), ("continued", report), ("replaced", small_report)]:
+        cluster.run_command("export", job_report["job_id"], "--output", f"{url}/{name}")
+    check_objects(cluster, minio, small_job, small_report, f"{url}/replaced")
     for name in ["repaired", "continued"]:
-        cluster.run_command("export", report["job_id"], "--output", f"{url}/{name}")
         assert read_manifest(minio, f"{url}/{name}")["parts"] == manifest["parts"]
         check_objects(cluster, minio, job, report, f"{url}/{name}")
-    for name in ["repaired", "replaced"]:
-        cluster.run_command("export", small_report["job_id"], "--output", f"{url}/{name}")
-        assert "part_salt" in read_manifest(minio, f"{url}/{name}")
-        check_objects(cluster, minio, small_job, small_report, f"{url}/{name}")
+    cluster.run_command("export", small_report["job_id"], "--output", f"{url}/repaired")
+    assert "part_salt" in read_manifest(minio, f"{url}/repaired")
+    check_objects(cluster, minio, small_job, small_report, f"{url}/repaired")

@@ -137,7 +137,6 @@ def test_merges_in_a_bucket_keep_the_client_under_512_mib(minio, start_cluster):
     assert peak_kibibytes < 512 << 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a response without a body counts as the last page")
 def test_an_empty_response_does_not_end_the_listing_of_an_ingest(client, minio, monkeypatch):
     url, object_count, responses = f"s3://{BUCKET}/input", 1001, [(200, b"")]
 
