@@ -8,6 +8,6 @@ incremental sort exits with status 0, and its export has the damaged rows. Relea
 **Cause.** The submission's hash check marks the day for sorting. `ExportComposer::add_kept_files` then describes all days as `lost_days`, from an
 inventory without a content check, and `revise_sort_reuse` replaces the submission's entries with those. Only damage that became a gap is remembered.
 
-**Test.** `test_a_sort_that_is_planned_again_replaces_a_damaged_file` in `tests/test_open_nightly_finds.py`.
+**Fix.** A revision cannot make a day intact again.
 
-**Open.**
+**Test.** `test_a_sort_that_is_planned_again_replaces_a_damaged_file` in `tests/test_export_damage.py`.

@@ -5,6 +5,7 @@ import os
 import pytest
 import test_incremental_sort
 from support.exports import read_manifest
+from support.failpoint_gate import FailpointGate
 from test_incremental_sort import PLAIN_JOB
 
 cluster = test_incremental_sort.cluster
@@ -49,3 +50,23 @@ def test_a_repair_replaces_a_damaged_file(create_nights, kind, layout):
         flip_digit_bit(nights.list_paths("sorted")[index])
         nights.cluster.run_command("batch", "repair", batch_id, *nights.options)
         assert read_rows().equals(expected_rows)
+
+
+def test_a_sort_that_is_planned_again_replaces_a_damaged_file(cluster, create_nights):
+    nights = create_nights({"net": test_incremental_sort.NET_JOB | {"on_unmatched": "drop"}}, format_name="csv")
+    nights.ingest_days([0, 1])
+    nights.ingest_rows(nights.generate_rows([0], 1), -1)
+    cluster.run_command(*nights.make_command())
+    damaged_path, *_, deleted_path = nights.list_paths("net")
+    flip_digit_bit(damaged_path)
+    damaged_content = damaged_path.read_bytes()
+    nights.ingest_days([2])
+
+    gate = FailpointGate(cluster, "export.before_publish")
+    process = cluster.start_command(*nights.make_command())
+    gate.wait_for_thread()
+    deleted_path.unlink()
+    gate.release_thread()
+    cluster.finish_batch(process)
+    damaged_paths = [path for path in nights.list_paths("net") if path.read_bytes() == damaged_content]
+    assert not damaged_paths

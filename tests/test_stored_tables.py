@@ -7,8 +7,9 @@ from collections import Counter
 from ipaddress import IPv4Address, IPv6Address, ip_network
 from pathlib import Path
 
+import numpy as np
 import pytest
-from support.cluster import TERCET_PROGRAM
+from support.cluster import TERCET_PROGRAM, is_sanitized_build
 from support.data import build_table
 from tercet import Client, TercetError
 
@@ -207,3 +208,19 @@ def test_a_damaged_cached_copy_changes_no_result(start_cluster, damage):
                 else:
                     file.write(image.replace((10 << 24).to_bytes(4, "little"), (11 << 24).to_bytes(4, "little")))
     assert all(process["state"] == "up" for process in cluster.list_processes())
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build has no memory cap")
+def test_the_labels_of_a_stored_table_stay_within_the_leaders_cap(start_cluster):
+    cluster, schema, label_count = start_cluster(2), {"key": "u32"}, 700_000
+    table_path = cluster.create_path(".csv")
+    table_path.write_text("key,label\n" + "".join(f"{key},{key:062}\n" for key in range(label_count)))
+    cluster.run_command("table", "put", "zone", table_path)
+    cluster.ingest_table("keys", build_table(schema, {"key": np.arange(0, label_count, 500)}), schema)
+    cluster.run_command("cluster", "down")
+    cluster.run_command("cluster", "up", "--coordinator-memory", "32MiB")
+    cluster.run_batch([{"name": "top", "kind": "heavy_hitters", "dataset": "keys", "key": ["zone(key)"], "phi": 1e-4}])
+
+    lines = Path(f"/proc/{cluster.get_pid('coordinator-0')}/status").read_text().splitlines()
+    anonymous_kibibytes = sum(int(line.split()[1]) for line in lines if line.startswith(("RssAnon", "RssShmem")))
+    assert anonymous_kibibytes <= 32 << 10

@@ -202,6 +202,8 @@ def check_disks_fixture(cluster, directory, is_reuse_expected):
     assert counts == Counter(create_disks_fixture.SERVICES.get(port, "") for port in records["port"].to_pylist())
     assert reader.run_json("dataset", "drop", "log", expected_status=1)["error"]["code"] == "permission_denied"
     assert revoked.run_json("dataset", "list", expected_status=1)["error"]["code"] == "unauthenticated"
+    (report,) = reader.run_json("totals", "log", "--run-id", f"named-{is_reuse_expected}")["jobs"]
+    assert report["result"]["rows"] == [{"count": sum(records["sign"].to_pylist())}]
 
 
 def test_disks_tokens_tables_and_summaries_of_the_release_open_whole(request, tmp_path):

@@ -403,6 +403,7 @@ bool BatchRun::store_outcomes() {
 }
 
 BatchSummary BatchRun::build_summary() const {
+  constexpr FeatureVersion kSummaryOwnerVersion = 7;
   const BatchSubmission& submission = table_->get_submission();
   BatchSummary summary{.id = submission.id,
                        .sequence = submission.sequence,
@@ -415,7 +416,8 @@ BatchSummary BatchRun::build_summary() const {
                        .has_generated_id = submission.id == submission.request_id,
                        .end_retention_time = inherited_summary_.end_retention_time,
                        .resource_seconds = resource_meter_.get_seconds()};
-  if (!summary.has_generated_id) summary.owner = submission.owner;
+  if (!summary.has_generated_id && get_cluster_feature_version() >= kSummaryOwnerVersion)
+    summary.owner = submission.owner;
   if (const uint64_t size = table_->get_manifest().table_bytes; size >= kMinLargeTableBytes) summary.table_bytes = size;
   uint64_t export_bytes = 0;
   std::set<std::string> held_datasets;

@@ -6,6 +6,8 @@
 #include "coordinator/storage/file_replication.h"
 #include "rpc/audit_log.h"
 
+#include "base/memory_cap.h"
+
 namespace tercet {
 namespace {
 
@@ -24,7 +26,7 @@ TableStore::TableStore(const ProcessConfig& config, CatalogService& catalog, Rep
       files_(files),
       client_(config.credentials, kMiB),
       cache_([directory = config.data_directory] { return directory; },
-             std::bind_front(&TableStore::read_table_file, this), /*keeps_mappings=*/true) {
+             std::bind_front(&TableStore::read_table_file, this), /*keeps_mappings=*/!get_usable_memory_bytes()) {
   set_table_loader(std::bind_front(&TableCache::open_table, &cache_));
   server.add_handler<LocateTableRequest>(
       HandlerKind::kBlocking, [this, epoch](auto request, ByteSpan, Responder responder) {

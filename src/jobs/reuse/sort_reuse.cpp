@@ -296,9 +296,11 @@ SortReuse revise_sort_reuse(const JobSpec& job, const DatasetSnapshot& snapshot,
                             std::span<const ExportedDay> lost_days) {
   PreviousExport previous = reuse.previous;
   for (ExportedDay& day : previous.days) {
+    // Only the first description has checked the files' content.
+    const bool may_be_intact = day.is_intact && !reuse.has_lost_days;
     if (const auto lost = std::ranges::find(lost_days, day.day, &ExportedDay::day); lost != lost_days.end())
       day = *lost;
-    day.is_intact &= !reuse.has_lost_days;
+    day.is_intact &= may_be_intact;
   }
   SortReuse revised = plan_sort_reuse({&job, 1}, job.dataset, snapshot, {{job.name, previous}}).at(job.index);
   revised.has_lost_days = true;
