@@ -168,7 +168,7 @@ def test_an_export_from_before_an_upgrade_is_repaired_unless_a_later_one_replace
     assert read_manifest(directory) == manifest
     next(directory.glob("part-*")).unlink()
     (report,) = cluster.run_json("batch", "repair", batch_id, "--output", tmp_path)["jobs"]
-    check_export(cluster, job, report, directory)
+    check_export(cluster, job, report | {"job_id": manifest["job_id"]}, directory)
 
     repair_id = cluster.create_path().name
     send_request(cluster, "put", f"/v1/batches/{repair_id}", {"repair_of": batch_id, "only": ["sorted"]})

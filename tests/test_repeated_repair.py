@@ -24,25 +24,25 @@ def test_a_repair_of_the_original_batch_completes_the_exports_of_its_repairs(sta
     def delete_part(name):
         next(directory.glob(f"{name}/part-*")).unlink()
 
-    def check_repair(name, expected_status=0):
-        report = cluster.run_json(*command, expected_status=expected_status)
-        assert [job["name"] for job in report["jobs"]] == [name]
-        job_report = cluster.run_json("job", "show", read_manifest(directory / name)["job_id"])
-        check_export(cluster, jobs[name], job_report, directory / name)
+    def check_repair(*names):
+        report = cluster.run_json(*command)
+        for name, job_report in zip(names, report["jobs"], strict=True):
+            job_id = f"{batch_id}.{list(jobs).index(name)}"
+            check_export(cluster, jobs[name], job_report | {"job_id": job_id}, directory / name)
         return report["batch_id"]
 
     delete_part("first")
-    repair_id = check_repair("first")
+    check_repair("first")
     for name in jobs:
         delete_part(name)
         check_repair(name)
 
-    # The two jobs now belong to different repairs, and one command runs one batch.
+    # The two jobs now belong to different repairs.
     for name in jobs:
         delete_part(name)
-    check_repair("first", expected_status=1)
-    check_repair("second")
+    repair_id = check_repair("first", "second")
     assert "No exported part is missing" in cluster.run_command(*command).stdout
 
     cluster.run_command("batch", "delete", repair_id)
-    assert "cannot verify" in cluster.run_command(*command, expected_status=1).stderr
+    delete_part("first")
+    check_repair("first")

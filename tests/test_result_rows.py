@@ -86,12 +86,12 @@ def test_each_job_whose_rows_are_cut_or_omitted_is_named(cluster):
     }
     batch_id = run_jobs(cluster, jobs)
     cluster.run_command("job", "delete-output", f"{batch_id}.deleted")
-    rows, messages = read_rows(cluster, batch_id)
+    rows, messages = read_rows(cluster, batch_id, expected_status=1)
     assert select_cells(rows, "whole", "n") == select_cells(rows, "cut", "n") == [(n,) for n in range(10_000)]
-    assert [message.split('"')[1] for message in messages] == ["cut", "deleted", "sorted"]
+    assert [message.split('"')[1] for message in messages] == ["deleted", "sorted", "cut"]
     assert select_cells(rows, "deleted", "record_count") == [(RECORD_COUNT,)]
 
-    remedy = messages[0].split("`")[1].split()[1:]
+    remedy = messages[2].split("`")[1].split()[1:]
     assert cluster.run_command(*remedy).stdout.split() == ["n,count", *(f"{n},1" for n in range(RECORD_COUNT))]
     document = json.loads(send_request(cluster, "get", f"/v1/batches/{batch_id}/results")[1])
     assert [job["name"] for job in document["truncated_jobs"]] == ["cut", "deleted", "sorted"]

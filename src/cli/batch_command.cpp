@@ -1,10 +1,10 @@
 // `tercet batch` and `tercet job`: submitted work.
 #include <boost/algorithm/string/join.hpp>
 
-#include "base/hash.h"
 #include "cli/batch_report.h"
 #include "cli/batch_results.h"
 #include "cli/batch_runner.h"
+#include "cli/export_repair.h"
 #include "cli/file_support.h"
 #include "cli/terminal.h"
 #include "rpc/http.h"
@@ -90,6 +90,30 @@ void add_results_command(CLI::App& batch, CommandContext& context) {
   command.add_option("--output", options->output_path, "The file; by default -, which is stdout")->type_name("FILE|-");
 }
 
+Json read_batch(CommandContext& context, const std::string& id) {
+  return context.get_cluster().call_api("GET", get_batch_target(id) + "?details=0");
+}
+
+// Returns what the rerun `request` leaves as the batch `original` wrote it, though a user may expect it to be replaced.
+std::vector<std::string> list_rerun_warnings(const Json& original, const Json& request, const ExportOptions& output) {
+  const auto is_selected = [&](const Json& job) {
+    if (request.contains("only")) return std::ranges::contains(request["only"], job["name"]);
+    return request["all"] == true || job["state"] != "succeeded" || find_publication_error(job);
+  };
+  const std::string id = original["batch_id"];
+  std::vector<std::string> warnings;
+  if (original["is_streaming"] == true && output.output_directory.empty()) {
+    warnings.push_back(
+        format_text("batch {} ran with --output; without that option, this rerun replaces none of its exports", id));
+  }
+  if (request["current_data"] == true && !request.contains("only") &&
+      !std::ranges::all_of(original["jobs"], is_selected)) {
+    warnings.push_back(format_text(
+        "without --all, the successful jobs of batch {} keep the results and exports of its earlier snapshot", id));
+  }
+  return warnings;
+}
+
 void add_rerun_command(CLI::App& batch, CommandContext& context) {
   struct Arguments {
     RunOptions options;
@@ -98,11 +122,15 @@ void add_rerun_command(CLI::App& batch, CommandContext& context) {
     bool reads_current_data = false;
   };
   const auto arguments = std::make_shared<Arguments>();
-  const auto rerun_batch = [&context, arguments](const std::string& id) {
+  const auto rerun_batch = [&context, &batch, arguments](const std::string& id) {
     Json request = {
         {"rerun_of", id}, {"all", arguments->has_all_jobs}, {"current_data", arguments->reads_current_data}};
     if (!arguments->job_names.empty()) request["only"] = arguments->job_names;
-    run_batch(context, std::move(request), arguments->options);
+    const Json original = read_batch(context, id);
+    RunOptions& options = arguments->options;
+    inherit_output_options(context.get_cluster(), *batch.get_subcommand("rerun"), original, options.output);
+    options.warnings = list_rerun_warnings(original, request, options.output);
+    run_batch(context, std::move(request), options);
   };
   CLI::App& command =
       add_id_command(batch, "rerun", "Run a batch's unsuccessful jobs again, on the same snapshot", rerun_batch);
@@ -114,58 +142,39 @@ void add_rerun_command(CLI::App& batch, CommandContext& context) {
   add_run_options(command, arguments->options);
 }
 
+void repair_batch(CommandContext& context, const CLI::App& command, const std::string& id, ExportOptions output) {
+  const Clock::time_point start_time = Clock::now();
+  const FileSupport& files = load_file_support();
+  const Json batch = read_batch(context, id);
+  check_input(batch["is_finished"] == true, "batch \"{}\" is still running", id);
+  inherit_output_options(context.get_cluster(), command, batch, output);
+  files.validate_output_format(output.format);
+  ExportProblems problems = files.export_batch(context.get_cluster(), id, output);
+  const std::vector<Json> repairs =
+      complete_exports(context, batch, output, problems, RepairScope::kAllParts, start_time);
+  std::ranges::for_each(problems.replacement_messages, print_warning);
+  if (!problems.lock_errors.empty()) throw Error(ErrorCode::kConflict, boost::join(problems.lock_errors, "\n"));
+  const std::vector<std::string> errors = list_export_errors(problems, output);
+  std::ranges::for_each(errors, print_error);
+  Json report = repairs.empty() ? read_batch(context, id) : repairs.back();
+  std::string text = repairs.empty() && errors.empty() ? "No exported part is missing\n" : "";
+  for (const Json& repair : repairs) text += format_run(repair);
+  if (!errors.empty()) {
+    report["output_errors"] = errors;
+    context.exit_status = 1;
+    for (const Json& repair : repairs)
+      context.exit_status = std::max(context.exit_status, get_exit_status(repair["jobs"]));
+  }
+  context.print_result(report, text);
+}
+
 void add_repair_command(CLI::App& batch, CommandContext& context) {
-  const auto options = std::make_shared<RunOptions>();
-  const auto repair_batch = [&context, options](const std::string& id) {
-    const FileSupport& files = load_file_support();
-    const auto read_batch = [&] { return context.get_cluster().call_api("GET", get_batch_target(id) + "?details=0"); };
-    check_input(read_batch()["is_finished"] == true, "batch \"{}\" is still running", id);
-    std::vector<Json> requests;
-    bool has_error = false;
-    std::vector<std::string> batch_ids = {id};
-    for (size_t index = 0; index < batch_ids.size(); ++index) {
-      const std::string batch_id = batch_ids[index];
-      ExportProblems problems;
-      try {
-        problems = files.export_batch(context.get_cluster(), batch_id, options->output);
-      } catch (const Error& error) {
-        if (index == 0 || error.get_code() != ErrorCode::kNotFound) throw;
-        problems.publication_errors.push_back(
-            format_text("cannot verify the exports of repair \"{}\": {}", batch_id, error.what()));
-      }
-      if (!problems.incomplete_job_names.empty()) {
-        if (requests.empty()) {
-          requests = list_repair_requests(problems, problems.incomplete_job_names);
-        } else {
-          problems.publication_errors.push_back(format_text(
-              "the exports of repair \"{0}\" lack parts too; `tercet batch repair {0} --output DIR` completes them",
-              batch_id));
-        }
-      }
-      for (const std::string& message : problems.replacement_messages) print_warning(message);
-      for (const std::string& message : problems.publication_errors) print_error(message);
-      has_error = has_error || !problems.publication_errors.empty();
-      for (const std::string& repair_id : problems.repair_batch_ids) {
-        if (!std::ranges::contains(batch_ids, repair_id)) batch_ids.push_back(repair_id);
-      }
-    }
-    if (requests.size() > 1) {
-      // Only the last one, which has the incremental sorts, prints its report.
-      requests.front()["is_streaming"] = true;
-      Json repair = submit_batch(context, requests.front(), {.batch_id = generate_random_id()});
-      finish_batch(context, repair, options->output, /*prints_job_errors=*/true);
-      has_error = has_error || context.exit_status != 0;
-    }
-    if (requests.empty()) {
-      context.print_result(read_batch(), has_error ? "" : "No exported part is missing\n");
-    } else {
-      run_batch(context, std::move(requests.back()), *options);
-    }
-    if (has_error) context.exit_status = std::max(context.exit_status, 1);
-  };
-  CLI::App& command =
-      add_id_command(batch, "repair", "Compute the parts that are missing from a batch's exports", repair_batch);
-  add_output_options(command, options->output);
+  const auto options = std::make_shared<ExportOptions>();
+  CLI::App& command = add_id_command(batch, "repair", "Compute the parts that are missing from a batch's exports",
+                                     [&context, &batch, options](const std::string& id) {
+                                       repair_batch(context, *batch.get_subcommand("repair"), id, *options);
+                                     });
+  add_output_options(command, *options);
   command.get_option("--output")->required();
 }
 
@@ -190,8 +199,9 @@ void add_batch_commands(CLI::App& app, CommandContext& context) {
   add_id_command(batch, "delete", "Delete a finished batch's results and stored output", call_and_print("DELETE", ""));
 
   const auto options = std::make_shared<ExportOptions>();
-  const auto wait_for_batch = [&context, options](const std::string& id) {
-    Json document = context.get_cluster().call_api("GET", get_batch_target(id) + "?details=0");
+  const auto wait_for_batch = [&context, &batch, options](const std::string& id) {
+    Json document = read_batch(context, id);
+    inherit_output_options(context.get_cluster(), *batch.get_subcommand("wait"), document, *options);
     document["is_replayed"] = document["is_finished"];
     follow_batch(context, std::move(document), *options);
   };

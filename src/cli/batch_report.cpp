@@ -34,6 +34,11 @@ std::string format_job_state(const Json& job) {
   return is_job_stalled(job) ? "stalled" : job["state"].get<std::string>();
 }
 
+std::string format_repair_command(const Json& job) {
+  const std::string job_id = job["job_id"];
+  return format_text("`tercet batch repair {} --output DIR`", job_id.substr(0, job_id.rfind('.')));
+}
+
 std::string format_errors(const Json& jobs) {
   std::string text;
   for (const Json& job : jobs) {
@@ -47,10 +52,10 @@ std::string format_errors(const Json& jobs) {
     if (const auto error = find_verification_error(job)) text += escape_control_characters(*error) + '\n';
     for (const Json& lost : job.value("lost_parts", Json::array())) {
       text += escape_control_characters(
-          format_text("job {}: {} exported parts are only on the lost machine {}; `tercet batch repair` computes them "
+          format_text("job {}: {} exported parts are only on the lost machine {}; {} computes them "
                       "again: {:.200}",
                       format_json(job["name"]), lost["indexes"].size(), format_result_value(lost["machine"]),
-                      format_result_value(lost["indexes"])));
+                      format_repair_command(job), format_result_value(lost["indexes"])));
       text += '\n';
     }
   }
@@ -112,8 +117,8 @@ std::optional<std::string> find_publication_error(const Json& job) {
   if (job["state"] != "succeeded" || !job.contains(kUnconfirmedPublicationField)) return std::nullopt;
   return format_text(
       "job {} succeeded, but no client has confirmed its publication, so its directory may hold another export; "
-      "repeat the command, or run `tercet batch repair`",
-      format_json(job["name"]));
+      "repeat the command, or run {}",
+      format_json(job["name"]), format_repair_command(job));
 }
 
 std::optional<std::string> find_verification_error(const Json& job) {
@@ -136,15 +141,18 @@ std::string format_unix_time(int64_t unix_ms) {
   return format_text("{:%FT%TZ}", std::chrono::sys_seconds(std::chrono::seconds(unix_ms / 1000)));
 }
 
-std::vector<std::string> list_batch_warnings(const Json& batch) {
+std::vector<std::string> list_batch_warnings(const Json& batch, const std::string& output_options) {
   std::vector<std::string> warnings;
   const Json& jobs = batch["jobs"];
   if (batch["is_replayed"] == true && !jobs.empty()) {
+    const std::string options = !output_options.empty()         ? ' ' + output_options
+                                : batch["is_streaming"] == true ? " --output DIR"
+                                                                : "";
     warnings.push_back(format_text(
         "batch {0} had already finished, and these are its results for the data of {1} (snapshot {2}); `tercet batch "
-        "rerun {0} --all --current-data` runs it on the current data",
+        "rerun {0} --all --current-data{3}` runs it on the current data",
         format_result_value(batch["batch_id"]), format_unix_time(batch["submit_unix_ms"]),
-        format_result_value(jobs[0]["snapshot"]["sequence"])));
+        format_result_value(jobs[0]["snapshot"]["sequence"]), options));
   }
   for (const Json& job : jobs) {
     if (job.value("has_negative_keys", Json()) != true) continue;

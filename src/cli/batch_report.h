@@ -10,8 +10,8 @@ int get_exit_status(const Json& jobs);
 
 // Returns an error if the result of `job` was stored without a checksum.
 std::optional<std::string> find_verification_error(const Json& job);
-// Returns what a reader of the results could otherwise misinterpret.
-std::vector<std::string> list_batch_warnings(const Json& batch);
+// Returns what a reader of the results could otherwise misinterpret. `output_options` are those of the command.
+std::vector<std::string> list_batch_warnings(const Json& batch, const std::string& output_options = "");
 std::string format_unix_time(int64_t unix_ms);
 
 // Returns one row per job, then the errors, the slow machines and the lost parts. With `is_filtered`, the batch lists

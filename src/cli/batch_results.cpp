@@ -54,7 +54,7 @@ std::string encode_table(const std::string& format, const ResultTable& table) {
   return format == "json" ? encode_json_table(table) : load_file_support().encode_parquet_table(table);
 }
 
-// Adds the stored rows of a grouped job to its result. Returns what the table then lacks of a job that has parts.
+// Adds the stored rows of a grouped job to its result. Returns a note if the table has no rows of a job that has parts.
 std::optional<std::string> add_stored_rows(ClusterClient& cluster, Json& job, int64_t submit_unix_ms) {
   const std::string name = job["name"];
   if (!job["parameters"].contains("group_by"))
@@ -68,14 +68,11 @@ std::optional<std::string> add_stored_rows(ClusterClient& cluster, Json& job, in
     if (error.get_code() != ErrorCode::kInvalidInput && error.get_code() != ErrorCode::kNotFound) throw;
     return format_text("the table omits the rows of job \"{}\": {}", name, error.what());
   }
-  const uint64_t row_count = job["result"].at("record_count");
-  if (row_count <= kMaxResultRowCount) return std::nullopt;
-  return format_text(
-      "the table has the first {} of the {} rows of job \"{}\"; `tercet export {} --output -` prints all",
-      kMaxResultRowCount, row_count, name, job["job_id"].get<std::string>());
+  if (job["result"].at("record_count") > kMaxResultRowCount) job["result"]["is_truncated"] = true;
+  return std::nullopt;
 }
 
-// Calls add_stored_rows for each job that has parts, names those whose rows are incomplete, and returns the exit
+// Calls add_stored_rows for each job that has parts, names those whose rows are omitted, and returns the exit
 // status.
 int complete_results(ClusterClient& cluster, Json& document, std::vector<std::string>& notes) {
   auto jobs = std::views::filter(document.at("jobs"), [](const Json& job) { return job.contains("job_id"); });
@@ -92,13 +89,14 @@ int complete_results(ClusterClient& cluster, Json& document, std::vector<std::st
   return exit_status;
 }
 
-// Names each job that has no verified result, and returns the exit status.
+// Names each job that has no verified result or a truncated one, and returns the exit status.
 int note_missing_results(const Json& jobs, std::vector<std::string>& notes) {
   int exit_status = get_exit_status(jobs);
   for (const Json& job : jobs) {
-    if (job.contains("result")) continue;
+    const auto error = job.contains("result") ? find_truncation_error(job) : find_verification_error(job);
+    if (job.contains("result") && !error) continue;
     exit_status = std::max(exit_status, 1);
-    if (const auto error = find_verification_error(job)) {
+    if (error) {
       notes.push_back(*error);
       continue;
     }
@@ -117,6 +115,19 @@ Json read_first_rows(ClusterClient& cluster, const std::string& job_id, int64_t 
   return cluster.call_api(
       "GET", format_text("/v1/jobs/{}/rows?submit_unix_ms={}", encode_url_component(job_id), submit_unix_ms), nullptr,
       kResponseTimeout);
+}
+
+std::optional<std::string> find_truncation_error(const Json& job) {
+  const Json& result = job.at("result");
+  if (!result.value("is_truncated", false)) return std::nullopt;
+  const std::string name = job["name"];
+  if (!job.contains("job_id")) {
+    return format_text("the table has only the first {} rows of job \"{}\"; without `preview`, the job outputs all",
+                       kMaxResultRowCount, name);
+  }
+  return format_text(
+      "the table has the first {} of the {} rows of job \"{}\"; `tercet export {} --output -` prints all",
+      kMaxResultRowCount, result.at("record_count").get<uint64_t>(), name, job["job_id"].get<std::string>());
 }
 
 std::string encode_csv_result(const Json& job) {

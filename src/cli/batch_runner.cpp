@@ -10,6 +10,7 @@
 #include "base/file_system_id.h"
 #include "base/hash.h"
 #include "cli/batch_report.h"
+#include "cli/export_repair.h"
 #include "cli/file_support.h"
 #include "cli/output_path.h"
 #include "cli/row_printer.h"
@@ -103,55 +104,6 @@ void add_previous_exports(ClusterClient& cluster, Json& request, const ExportOpt
   request["previous_exports"] = load_file_support().describe_previous_exports(cluster, job_names, output);
 }
 
-// Like wait_for_batch, and also computes the parts that machines have lost meanwhile.
-ExportProblems complete_batch(ClusterClient& cluster, Json& batch, const ExportOptions& output) {
-  constexpr int kMaxRepairCount = 3;  // Of one job.
-  ExportProblems problems = wait_for_batch(cluster, batch, output);
-  for (int count = 0; count < kMaxRepairCount && problems.lock_errors.empty(); ++count) {
-    const std::vector job_names(std::from_range, std::exchange(problems.repairable_job_names, {}));
-    for (Json& request : list_repair_requests(problems, job_names)) {
-      const std::string repair_id = request["request_id"] = generate_random_id();
-      add_previous_exports(cluster, request, output);
-      Json repair = cluster.call_api("PUT", get_batch_target(repair_id) + "?details=0", request);
-      const ExportProblems remaining = wait_for_batch(cluster, repair, output);
-      for (const Json& job : repair["jobs"]) {
-        const std::string name = job["name"];
-        if (job["state"] == "succeeded" && !std::ranges::contains(remaining.incomplete_job_names, name))
-          std::erase(problems.incomplete_job_names, name);
-      }
-      problems.repairable_job_names.insert_range(remaining.repairable_job_names);
-      problems.publication_errors.append_range(remaining.publication_errors);
-      problems.lock_errors.append_range(remaining.lock_errors);
-    }
-  }
-  return problems;
-}
-
-// Returns why the output of successful jobs is not where the command was to put it.
-std::vector<std::string> list_output_errors(const Json& batch, const ExportProblems& problems, const Path& directory) {
-  const std::string batch_id = batch["batch_id"];
-  std::vector<std::string> errors;
-  for (const Json& job : batch["jobs"]) {
-    if (const auto error = find_verification_error(job)) errors.push_back(*error);
-    // With a directory, `problems` tells what it holds.
-    if (const auto error = find_publication_error(job); error && directory.empty()) errors.push_back(*error);
-    if (batch["is_replayed"] == false || !job.contains("is_output_missing")) continue;
-    errors.push_back(
-        format_text("job \"{}\" succeeded earlier, but its stored output no longer exists; "
-                    "`tercet batch rerun {} --only NAME` computes it again",
-                    job["name"].get<std::string>(), batch_id));
-  }
-  for (const std::string& name : problems.incomplete_job_names) {
-    errors.push_back(
-        format_text("job \"{0}\" succeeded earlier, but {1} does not hold its whole export in this format; "
-                    "`tercet batch repair {2} --output DIR` computes the missing parts",
-                    name, (directory / name).string(), batch_id));
-  }
-  errors.append_range(problems.replacement_messages);
-  errors.append_range(problems.publication_errors);
-  return errors;
-}
-
 // Returns 0 if it is unknown. One exporter stands for all machines.
 uint64_t find_export_file_system(ClusterClient& cluster, const ExportOptions& output) {
   if (!output.is_distributed)
@@ -169,6 +121,27 @@ uint64_t find_export_file_system(ClusterClient& cluster, const ExportOptions& ou
     }
   }
   return 0;
+}
+
+// Returns why the output of successful jobs is not where the command was to put it.
+std::vector<std::string> list_output_errors(const Json& batch, const ExportProblems& problems,
+                                            const ExportOptions& output) {
+  const std::string batch_id = batch["batch_id"];
+  std::vector<std::string> errors;
+  for (const Json& job : batch["jobs"]) {
+    if (const auto error = find_verification_error(job)) errors.push_back(*error);
+    // With a directory, `problems` tells what it holds.
+    if (const auto error = find_publication_error(job); error && output.output_directory.empty())
+      errors.push_back(*error);
+    if (batch["is_replayed"] == false || !job.contains("is_output_missing")) continue;
+    errors.push_back(
+        format_text("job \"{}\" succeeded earlier, but its stored output no longer exists; "
+                    "`tercet batch rerun {} --only {}` computes it again",
+                    job["name"].get<std::string>(), batch_id, quote_argument(job["name"].get<std::string>())));
+  }
+  errors.append_range(list_export_errors(problems, output));
+  errors.append_range(problems.replacement_messages);
+  return errors;
 }
 
 }  // namespace
@@ -190,17 +163,12 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   command.add_flag("--no-wait", options.is_detached, "Submit, print the batch's ID and return")->excludes("--output");
 }
 
-std::string get_batch_target(const std::string& batch_id) { return "/v1/batches/" + encode_url_component(batch_id); }
-
-std::vector<Json> list_repair_requests(const ExportProblems& problems, std::span<const std::string> job_names) {
-  std::map<std::string, Json> requests;
-  for (const std::string& name : job_names) {
-    Json& request = requests[problems.repair_groups.contains(name) ? problems.repair_groups.at(name) : ""];
-    request["repair_of"] = problems.batch_id;
-    request["only"].push_back(name);
-  }
-  return std::ranges::to<std::vector>(std::views::values(requests));
+void add_export_fields(ClusterClient& cluster, Json& request, const ExportOptions& output) {
+  request["export_file_system_id"] = find_export_file_system(cluster, output);
+  add_previous_exports(cluster, request, output);
 }
+
+std::string get_batch_target(const std::string& batch_id) { return "/v1/batches/" + encode_url_component(batch_id); }
 
 ExportProblems wait_for_batch(ClusterClient& cluster, Json& batch, ExportOptions output) {
   const std::string batch_id = batch["batch_id"];
@@ -248,8 +216,7 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
     create_directories_durably(directory);
   }
   // Fails before a batch exists that nothing could export.
-  if (has_export) request["export_file_system_id"] = find_export_file_system(context.get_cluster(), options.output);
-  if (has_export) add_previous_exports(context.get_cluster(), request, options.output);
+  if (has_export) add_export_fields(context.get_cluster(), request, options.output);
   request["is_streaming"] = is_streaming;
   Json batch = submit_batch(context, std::move(request), options);
   const std::string batch_id = batch["batch_id"];
@@ -263,10 +230,14 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
 }
 
 void finish_batch(CommandContext& context, Json& batch, const ExportOptions& output, bool prints_job_errors) {
-  const ExportProblems problems = complete_batch(context.get_cluster(), batch, output);
+  const Clock::time_point start_time = Clock::now();
+  ExportProblems problems = wait_for_batch(context.get_cluster(), batch, output);
+  const bool has_repair =
+      !output.output_directory.empty() && problems.lock_errors.empty() &&
+      !complete_exports(context, batch, output, problems, RepairScope::kLostParts, start_time).empty();
   const auto is_unconfirmed = [](const Json& job) { return find_publication_error(job).has_value(); };
   // A running batch was read without its reports, and this client may have confirmed a publication since it read them.
-  if (!problems.lock_errors.empty() ||
+  if (!problems.lock_errors.empty() || has_repair ||
       (!output.output_directory.empty() && std::ranges::any_of(batch["jobs"], is_unconfirmed))) {
     batch["jobs"] =
         context.get_cluster().call_api("GET", format_text("{}?submit_unix_ms={}", get_batch_target(batch["batch_id"]),
@@ -276,12 +247,12 @@ void finish_batch(CommandContext& context, Json& batch, const ExportOptions& out
   for (const Json& job : batch["jobs"]) {
     if (const Json error = job.value("error", Json()); error.is_string()) job_errors.push_back(error);
   }
-  for (const std::string& warning : list_batch_warnings(batch)) print_warning(warning);
+  for (const std::string& warning : list_batch_warnings(batch, format_output_options(output))) print_warning(warning);
   for (const auto& [name, job_id] : problems.stale_job_ids) {
     print_warning(
         format_text("{} still holds the earlier export of job {}", (output.output_directory / name).string(), job_id));
   }
-  const std::vector<std::string> output_errors = list_output_errors(batch, problems, output.output_directory);
+  const std::vector<std::string> output_errors = list_output_errors(batch, problems, output);
   if (!problems.lock_errors.empty()) {
     // The batch has no final report, so this error carries the others.
     std::vector<std::string> errors = problems.lock_errors;

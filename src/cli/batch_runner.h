@@ -21,8 +21,8 @@ std::string get_batch_target(const std::string& batch_id);
 
 // Submits `request`, which has `is_streaming` and a manifest, a rerun or a repair. Returns the batch.
 Json submit_batch(CommandContext& context, Json request, const RunOptions& options);
-// Returns the submissions that complete the exports of `job_names`.
-std::vector<Json> list_repair_requests(const ExportProblems& problems, std::span<const std::string> job_names);
+// Adds what the leader must know about the directories of `output` to such a request.
+void add_export_fields(ClusterClient& cluster, Json& request, const ExportOptions& output);
 // Exports, and updates `batch` until it ends or only exports to locked directories remain.
 ExportProblems wait_for_batch(ClusterClient& cluster, Json& batch, ExportOptions output);
 // Also reports the problems on stderr and sets the exit status. Throws kConflict for a locked directory.

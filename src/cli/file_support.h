@@ -11,6 +11,8 @@ namespace tercet {
 struct FileSupport {
   void (*validate_output_format)(std::string_view name);
   decltype(tercet::export_batch)* export_batch;
+  decltype(tercet::check_batch_exports)* check_batch_exports;
+  decltype(tercet::read_published_options)* read_published_options;
   decltype(tercet::describe_previous_exports)* describe_previous_exports;
   decltype(tercet::print_stored_rows)* print_stored_rows;
   decltype(tercet::print_streamed_rows)* print_streamed_rows;

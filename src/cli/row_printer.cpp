@@ -70,7 +70,12 @@ void run_and_print_job(CommandContext& context, const Json& manifest, const RunO
   if (has_parts) return load_file_support().print_stored_rows(cluster, batch["jobs"][0]["job_id"], submit_unix_ms);
   const Json results = cluster.call_api("GET", format_text("{}/results?compact=1&submit_unix_ms={}",
                                                            get_batch_target(batch["batch_id"]), submit_unix_ms));
-  write_to_stdout(encode_csv_result(results.at("jobs").at(0)));
+  const Json& job = results.at("jobs").at(0);
+  write_to_stdout(encode_csv_result(job));
+  if (const auto error = find_truncation_error(job)) {
+    print_error(*error);
+    context.exit_status = 1;
+  }
 }
 
 }  // namespace tercet

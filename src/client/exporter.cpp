@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "base/object_url.h"
+#include "client/export/entries.h"
 #include "client/export/job_export.h"
 #include "client/export/loss_check.h"
 #include "rpc/http.h"
@@ -51,8 +52,38 @@ void check_export_id(const PartListing& job, const std::string& expected_id) {
     throw_error(ErrorCode::kNotFound, "job {} was deleted during its export, and its ID was used again", job.job_id);
 }
 
-void commit_export(ClusterClient& cluster, const std::string& job_id, const Json& manifest) {
+std::string get_parts_target(const std::string& batch_id) {
+  return format_text("/v1/batches/{}/parts", encode_url_component(batch_id));
+}
+
+PartExchangeResponse list_batch_parts(ClusterClient& cluster, const std::string& target) {
+  return parse_export_message<PartExchangeResponse>(
+      cluster.call_api("POST", target, format_export_message(PartExchangeRequest{})));
+}
+
+// Returns the published manifest of the rows of `job`, or else its assembled one in any encoding, or null.
+Json find_job_manifest(const PartListing& job, const Path& output_directory) {
+  const auto open_store = [&](const char* format, const char* addresses) {
+    return open_export_store(make_target(output_directory / job.name, job, {output_directory, format, addresses}));
+  };
+  if (Json manifest = open_store("parquet", "binary")->read_manifest(); has_same_submission(job, manifest))
+    return manifest;
+  for (const auto& [format, addresses] :
+       {std::pair("parquet", "binary"), {"parquet", "text"}, {"csv", "binary"}, {"raw", "binary"}}) {
+    if (Json manifest = open_store(format, addresses)->read_own_manifest(); !manifest.is_null()) return manifest;
+  }
+  return nullptr;
+}
+
+Json select_ids(const Json& manifest) {
+  return {{"job_id", get_manifest_string(manifest, "job_id")}, {"batch_id", get_manifest_string(manifest, "batch_id")}};
+}
+
+// `export_id` is the leader's. That of `manifest` differs if a repair has computed the job whole.
+void commit_export(ClusterClient& cluster, const std::string& job_id, const std::string& export_id,
+                   const Json& manifest) {
   PublishRequest request = make_publish_request(manifest);
+  request.export_id = export_id;
   request.is_pending = true;
   const Json job = cluster.call_api("POST", get_job_target(job_id, "publish"), format_export_message(request));
   if (const std::string state = job.at("state"); state != "running" && state != "succeeded")
@@ -65,20 +96,16 @@ class BatchExport {
       : cluster_(cluster), options_(options), dispatcher_(cluster, options.is_distributed) {}
 
   ExportProblems export_jobs(const std::string& batch_id) {
-    const std::string target = format_text("/v1/batches/{}/parts", encode_url_component(batch_id));
+    const std::string target = get_parts_target(batch_id);
     PartExchangeResponse response;
     for (PartExchangeRequest request;;) {
       if (needs_exchange(request, response)) exchange_parts(target, request, response);
       if (std::ranges::none_of(response.jobs, std::bind_front(&BatchExport::may_start_tasks, this)))
         dispatcher_.release_pool();
       is_repair_ = response.is_repair;
-      for (const PartListing& job : response.jobs) {
-        update_export_id(job);
-        if (job.provenance.is_object())
-          problems_.repair_groups[job.name] =
-              job.reuse ? "sort/incremental" : job.provenance["parameters"].value("kind", "");
+      for (PartListing& job : response.jobs) {
+        register_job(job);
         if (job.state <= ExportState::kPublishing) {
-          has_seen_running_job_ = true;
           advance_job(job);
         } else if (ended_job_ids_.insert(job.job_id).second) {
           conflicts_.erase(job.job_id);
@@ -87,7 +114,6 @@ class BatchExport {
       }
       if (ended_job_ids_.size() + conflicts_.size() == response.jobs.size()) {
         for (const auto& [job_id, conflict] : conflicts_) problems_.lock_errors.push_back(conflict.message);
-        if (has_seen_running_job_ && options_.is_distributed && conflicts_.empty()) find_lost_parts(response);
         return problems_;
       }
       std::this_thread::sleep_for(get_listing_pause(response));
@@ -95,7 +121,34 @@ class BatchExport {
     }
   }
 
+  ExportProblems check_exports(const ExportCheck& check) {
+    evaluate_failpoint("export.before_loss_check");
+    PartExchangeResponse response = list_batch_parts(
+        cluster_, format_text("{}?submit_unix_ms={}", get_parts_target(check.batch_id), check.submit_unix_ms));
+    is_repair_ = response.is_repair;
+    problems_.verified_job_names = check.verified_job_names;
+    LossCheck loss_check(dispatcher_, response.down_seconds, check.command_seconds);
+    std::erase_if(response.jobs, [](const PartListing& job) { return job.state != ExportState::kSucceeded; });
+    for (PartListing& job : response.jobs) register_job(job);
+    // A machine that is lost during a pass can have parts of the jobs that the pass has already checked.
+    for (bool has_new_loss = true; std::exchange(has_new_loss, false);) {
+      std::vector<PartListing> complete_jobs;
+      for (PartListing& job : response.jobs) {
+        if (try_publish_export(job, &loss_check)) {
+          complete_jobs.push_back(std::move(job));
+        } else {
+          has_new_loss |= problems_.repairable_job_names.contains(job.name);
+        }
+        evaluate_failpoint("export.after_job_check");
+      }
+      response.jobs = std::move(complete_jobs);
+    }
+    return problems_;
+  }
+
  private:
+  enum class ExportStatus : uint8_t { kComplete, kIncomplete, kReplaced };
+
   struct LockConflict {
     std::string message;
     Clock::time_point deadline = Clock::now() + kConflictTimeout;
@@ -132,8 +185,30 @@ class BatchExport {
   // Its inventories omit damaged files.
   ExportTarget make_repair_target(const PartListing& job) const {
     ExportTarget target = make_job_target(job);
-    target.content_check = choose_content_check(options_);
+    if (!problems_.verified_job_names.contains(job.name)) target.content_check = choose_content_check(options_);
     return target;
+  }
+
+  // Records what a repair of `job` needs, and gives the job of a repair the IDs of the original.
+  void register_job(PartListing& job) {
+    update_export_id(job);
+    if (!job.provenance.is_object()) return;
+    problems_.repair_groups[job.name] = job.reuse ? "sort/incremental" : job.provenance["parameters"].value("kind", "");
+    if (problems_.batch_id.empty()) problems_.batch_id = job.provenance.at("batch_id");
+    Json& ids = problems_.original_ids[job.name];
+    if (ids.is_null()) ids = is_repair_ ? find_original_ids(job) : select_ids(job.provenance);
+    job.provenance.update(ids);
+  }
+
+  Json find_original_ids(const PartListing& job) const {
+    if (options_.original_ids.contains(job.name)) return options_.original_ids.at(job.name);
+    try {
+      if (const Json manifest = find_job_manifest(job, options_.output_directory); !manifest.is_null())
+        return select_ids(manifest);
+    } catch (const std::runtime_error&) {
+      return select_ids(job.provenance);  // The job's export reports the error if it persists.
+    }
+    return select_ids(job.provenance);
   }
 
   // An export ID starts with that of its batch's instance. The rest changes if the leader replaces the job's plan.
@@ -153,7 +228,7 @@ class BatchExport {
     return exports_
         .try_emplace(job.job_id, dispatcher_,
                      kind == ExportKind::kRepair ? make_repair_target(job) : make_job_target(job), kind,
-                     std::bind_front(commit_export, std::ref(cluster_), job.job_id))
+                     std::bind_front(commit_export, std::ref(cluster_), job.job_id, export_ids_.at(job.job_id)))
         .first->second;
   }
 
@@ -192,7 +267,8 @@ class BatchExport {
   }
 
   // `job` has succeeded, and `request` describes its published export.
-  void confirm_publication(const PartListing& job, const PublishRequest& request) {
+  void confirm_publication(const PartListing& job, PublishRequest request) {
+    request.export_id = export_ids_.at(job.job_id);
     if (job.is_publication_unconfirmed) send_publish_request(job, request);
   }
 
@@ -241,38 +317,72 @@ class BatchExport {
 
   void end_job(const PartListing& job) {
     const auto request = publish_requests_.find(job.job_id);
-    if (job.provenance.contains("batch_id")) problems_.batch_id = job.provenance["batch_id"];
+    const bool is_published = request != publish_requests_.end() && request->second.error.empty();
+    if (job.state == ExportState::kSucceeded && !is_published) {
+      exports_.erase(job.job_id);  // Waits for a publication that is under way.
+      try_publish_export(job, nullptr);
+      return;
+    }
     try {
       if (job.state != ExportState::kSucceeded) {
         roll_back_export(job);
-      } else if (request != publish_requests_.end() && request->second.error.empty()) {
-        published_record_count_ += get_export(job).get_staged_record_count();
-        confirm_publication(job, request->second);
       } else {
-        exports_.erase(job.job_id);  // Waits for a publication that is under way.
-        roll_forward_export(job);
+        published_record_count_ += get_export(job).get_staged_record_count();
+        problems_.verified_job_names.insert(job.name);
+        confirm_publication(job, request->second);
       }
     } catch (const std::exception& exception) {
       // The other jobs' exports go on. An unsuccessful job has its own error.
-      if (job.state == ExportState::kSucceeded) {
-        problems_.publication_errors.push_back(
-            format_text("job \"{}\" succeeded, but its export is not published or cannot be verified: {}; "
-                        "`tercet batch repair {} --output DIR` completes it",
-                        job.name, exception.what(), job.provenance.at("batch_id").get<std::string>()));
-      }
+      if (job.state == ExportState::kSucceeded) record_publication_error(job, exception);
     }
     exports_.erase(job.job_id);
   }
 
-  void find_lost_parts(const PartExchangeResponse& response) {
-    evaluate_failpoint("export.before_loss_check");
-    LossCheck check(dispatcher_, response.down_seconds, get_seconds_since(start_time_));
-    for (const PartListing& job : response.jobs) {
-      if (job.state != ExportState::kSucceeded || !check.has_lost_parts(make_job_target(job))) continue;
-      problems_.repairable_job_names.insert(job.name);
-      if (!std::ranges::contains(problems_.incomplete_job_names, job.name))
-        problems_.incomplete_job_names.push_back(job.name);
+  void record_publication_error(const PartListing& job, const std::exception& exception) {
+    problems_.publication_errors.push_back(format_text(
+        "job \"{}\" succeeded, but its export is not published or cannot be verified: {}", job.name, exception.what()));
+  }
+
+  // Returns whether the directories hold the whole export of `job`, which has succeeded, or else records the problem.
+  // With `loss_check`, it waits for absent machines.
+  bool try_publish_export(const PartListing& original_job, LossCheck* loss_check) {
+    ExportStatus status = ExportStatus::kIncomplete;
+    try {
+      const PartListing job = resolve_repaired_export(original_job);
+      status = roll_forward_export(job);
+      if (status == ExportStatus::kIncomplete && loss_check != nullptr) {
+        if (loss_check->has_lost_parts(make_job_target(job))) {
+          problems_.repairable_job_names.insert(job.name);
+        } else {
+          exports_.erase(job.job_id);
+          status = roll_forward_export(job);  // A machine may have returned.
+        }
+      }
+      if (status == ExportStatus::kIncomplete) problems_.incomplete_job_names.push_back(job.name);
+    } catch (const std::exception& exception) {
+      record_publication_error(original_job, exception);
     }
+    exports_.erase(original_job.job_id);
+    if (status != ExportStatus::kComplete) {
+      problems_.verified_job_names.erase(original_job.name);
+      return false;
+    }
+    problems_.repairable_job_names.erase(original_job.name);
+    problems_.verified_job_names.insert(original_job.name);
+    return true;
+  }
+
+  // A repair that computes a job whole publishes its rows under another export ID, which then stands for the job's.
+  PartListing resolve_repaired_export(PartListing job) const {
+    const std::unique_ptr<ExportStore> store = open_export_store(make_job_target(job));
+    const Json manifest = store->read_reusable_manifest();
+    if (!has_same_submission(job, manifest) || manifest.at("export_id") == job.export_id ||
+        !store->read_own_manifest().is_null())
+      return job;
+    job.export_id = manifest["export_id"];
+    job.part_count = manifest.value("range_count", manifest.at("parts").size());
+    if (!manifest.contains(kIncrementalMember)) job.reuse.reset();
+    return job;
   }
 
   void roll_back_export(const PartListing& job) {
@@ -283,35 +393,36 @@ class BatchExport {
   }
 
   // Publishes a committed export from the parts that the directories have, unless that is done or too late.
-  void roll_forward_export(const PartListing& job) {
+  ExportStatus roll_forward_export(const PartListing& job) {
     const ExportTarget target = make_repair_target(job);
     const std::vector<DirectorySite> sites = dispatcher_.list_sites(target);
     const bool has_all_parts = locate_parts(sites).size() == job.part_count;
     if (const Json manifest = open_export_store(target)->read_manifest();
-        is_export_published(job, manifest, sites) && !(has_all_parts && has_obsolete_files(job, sites)))
-      return confirm_publication(job, make_publish_request(manifest));
+        is_export_published(job, manifest, sites) && !(has_all_parts && has_obsolete_files(job, sites))) {
+      // The leader learns on which machines the repair's parts are.
+      if (const std::string& export_id = export_ids_.at(job.job_id); export_id != job.export_id)
+        commit_export(cluster_, job.job_id, export_id, manifest);
+      confirm_publication(job, make_publish_request(manifest));
+      return ExportStatus::kComplete;
+    }
     if (const std::optional<std::string> job_id = find_replacing_job(job, sites)) {
       problems_.replacement_messages.push_back(
           format_text("job \"{}\" succeeded earlier, but {} now holds the export of job {:?}", job.name,
                       target.directory, *job_id));
-      for (const DirectorySite& site : sites) {
-        const PublishedExport& published = site.inventory.published;
-        // A repair keeps the original's submit_unix_ms.
-        if (published.job_id == *job_id && job.provenance.at("submit_unix_ms") == published.submit_unix_ms)
-          problems_.repair_batch_ids.push_back(published.batch_id);
-      }
-      return;
+      return ExportStatus::kReplaced;
     }
     if (has_all_parts) {
       JobExport& job_export = get_export(job);
       job_export.update_job(job);
       do {
-        if (const Json manifest = job_export.publish_manifest(job, kLeaderWait); !manifest.is_null())
-          return confirm_publication(job, make_publish_request(manifest));
+        if (const Json manifest = job_export.publish_manifest(job, kLeaderWait); !manifest.is_null()) {
+          confirm_publication(job, make_publish_request(manifest));
+          return ExportStatus::kComplete;
+        }
       } while (job_export.is_publishing());
     }
-    problems_.incomplete_job_names.push_back(job.name);
     if (!is_repair_ && sites[0].inventory.has_assembly) problems_.repairable_job_names.insert(job.name);
+    return ExportStatus::kIncomplete;
   }
 
   ClusterClient& cluster_;
@@ -319,8 +430,6 @@ class BatchExport {
   ExportDispatcher dispatcher_;
   bool is_repair_ = false;  // A repair that fails leaves the original export as it is.
   bool has_acquired_lock_ = false;
-  bool has_seen_running_job_ = false;
-  Clock::time_point start_time_ = Clock::now();
   Clock::time_point next_exchange_time_;
   // All five by job ID.
   std::map<std::string, LockConflict> conflicts_;
@@ -384,6 +493,37 @@ Json describe_previous_exports(ClusterClient& cluster, std::span<const std::stri
     }
   }
   return format_export_message(exports);
+}
+
+PublishedOptions read_published_options(ClusterClient& cluster, const Json& batch, const Path& output_directory,
+                                        bool includes_assemblies) {
+  std::vector<PartListing> jobs;
+  if (includes_assemblies) {
+    jobs = list_batch_parts(cluster, get_parts_target(batch.at("batch_id"))).jobs;
+  } else {
+    for (const Json& job : batch.at("jobs")) {
+      jobs.push_back({.name = job.at("name"),
+                      .export_id = "unknown",
+                      .provenance = {{"name", job["name"]}, {"submit_unix_ms", batch.at("submit_unix_ms")}}});
+    }
+  }
+  PublishedOptions options;
+  for (const PartListing& job : jobs) {
+    try {
+      const Json manifest = find_job_manifest(job, output_directory);
+      if (manifest.is_null()) continue;
+      options.formats.insert(manifest.at("format").get<std::string>());
+      if (manifest["format"] == "parquet") options.addresses.insert(manifest.value("addresses", "binary"));
+      options.has_machine_parts |= !make_publish_request(manifest).placement.empty();
+    } catch (const std::exception&) {
+      continue;  // The job's export reports the error if it persists.
+    }
+  }
+  return options;
+}
+
+ExportProblems check_batch_exports(ClusterClient& cluster, const ExportCheck& check, const ExportOptions& options) {
+  return BatchExport(cluster, options).check_exports(check);
 }
 
 ExportProblems export_batch(ClusterClient& cluster, const std::string& batch_id, const ExportOptions& options) {

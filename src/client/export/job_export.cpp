@@ -129,8 +129,7 @@ std::vector<DirectorySite> JobExport::lock_directories() {
 void JobExport::open_directory(const PartListing& job) {
   create_record_writer(target_.format, get_file_schema(*job.layout), job.layout->has_sign);  // Validates the format.
   const std::vector<DirectorySite> sites = lock_directories();
-  if (const auto job_id =
-          kind_ == ExportKind::kRepair ? find_replacing_job(job, sites, /*is_repair=*/true) : std::nullopt)
+  if (const auto job_id = kind_ == ExportKind::kRepair ? find_replacing_job(job, sites) : std::nullopt)
     throw_error(ErrorCode::kInvalidInput, "{} now holds the export of job {:?}", target_.directory, *job_id);
   may_be_committed_ = std::ranges::any_of(sites, &DirectoryInventory::has_assembly, &DirectorySite::inventory);
   const std::unique_ptr<ExportStore> store = open_export_store(target_);

@@ -75,20 +75,24 @@ int64_t choose_generation(const PartListing& job, const std::vector<DirectorySit
   return generation;
 }
 
-std::optional<std::string> find_replacing_job(const PartListing& job, const std::vector<DirectorySite>& sites,
-                                              bool is_repair) {
+std::optional<std::string> find_replacing_job(const PartListing& job, const std::vector<DirectorySite>& sites) {
   const int64_t generation = get_min_generation(job, sites);
-  // After an upgrade, a repair exports under its own IDs, and keeps only the original's submit_unix_ms.
-  const bool is_whole_repair = is_repair && job.provenance.at("job_id") == job.job_id;
   for (const DirectorySite& site : sites) {
     const PublishedExport& published = site.inventory.published;
     if (published.export_id.empty() || remove_revision(published.export_id) == remove_revision(job.export_id) ||
         site.inventory.has_assembly)
       continue;
-    if (is_whole_repair && job.provenance.at("submit_unix_ms") == published.submit_unix_ms) continue;
+    // A repair that computes a job whole has its own export ID, but the original's submit_unix_ms.
+    if (job.provenance.at("submit_unix_ms") == published.submit_unix_ms) continue;
     if (site.inventory.generations.at(published.export_id) > generation) return published.job_id;
   }
   return std::nullopt;
+}
+
+bool has_same_submission(const PartListing& job, const Json& manifest) {
+  return std::ranges::all_of(std::array{"submit_unix_ms", "name"}, [&](const char* name) {
+    return manifest.contains(name) && job.provenance.contains(name) && manifest[name] == job.provenance[name];
+  });
 }
 
 }  // namespace tercet

@@ -26,8 +26,11 @@ bool has_obsolete_files(const PartListing& job, const std::vector<DirectorySite>
 // Returns the manifest's `generation`, which exceeds that of every export that it replaces. A repair does not raise it.
 int64_t choose_generation(const PartListing& job, const std::vector<DirectorySite>& sites, bool is_repair);
 
-// Returns the ID of a job whose export has replaced that of `job`, which has succeeded.
-std::optional<std::string> find_replacing_job(const PartListing& job, const std::vector<DirectorySite>& sites,
-                                              bool is_repair = false);
+// Returns the ID of a job whose export has replaced that of `job`, which has succeeded. A repair replaces none.
+std::optional<std::string> find_replacing_job(const PartListing& job, const std::vector<DirectorySite>& sites);
+
+// Returns whether `manifest` has the rows of `job`: it is that of the job, of its repair, or of the job that it
+// repairs.
+bool has_same_submission(const PartListing& job, const Json& manifest);
 
 }  // namespace tercet

@@ -205,22 +205,28 @@ std::string list_result_rows(StorageService& storage, BatchRun& batch) {
   std::vector<std::pair<Json, std::string_view>> results;
   uint64_t size = kTypicalReportBytes;
   std::string omitted_jobs;
-  std::map<JobIndex, size_t> result_indexes;  // Of the jobs with parts.
+  std::map<JobIndex, size_t> result_indexes;  // Of the jobs with parts or a preview.
   for (const auto lock = table.lock_jobs(); const JobEntry& job : table.list_jobs()) {
     if (get_result_text(job).empty()) {
       append_job_state(omitted_jobs, job);
       continue;
     }
-    if (job.spec.has_parts) result_indexes[job.spec.index] = results.size();
     results.emplace_back(describe_job_outcome(table, job), job.result_text);
+    if (job.spec.has_parts || results.back().first["parameters"].value("preview", false))
+      result_indexes[job.spec.index] = results.size() - 1;
     size += job.result_text.size();
   }
   std::string truncated_jobs;
   std::deque<std::string> stored_results;
   for (const auto& [job_index, result_index] : result_indexes) {
     auto& [job, result_text] = results[result_index];
-    const Json result = job["parameters"].contains("group_by") ? try_read_job_rows(storage, batch, job_index) : Json();
-    if (!result.is_null()) {
+    Json result;
+    if (!table.get_job(job_index).spec.has_parts) {
+      result = Json::parse(result_text);
+    } else if (job["parameters"].contains("group_by")) {
+      result = try_read_job_rows(storage, batch, job_index);
+    }
+    if (!result.is_null() && table.get_job(job_index).spec.has_parts) {
       result_text = stored_results.emplace_back(format_json(result));
       size += result_text.size();
     }
