@@ -120,7 +120,7 @@ def resume_client_until(cluster, process, step, action):
 def check_abandoned_job(cluster, batch_id, is_committed=True):
     """Wait for the job of a dead client, without --output. Even a committed one must not give exit status 0."""
     (report,) = cluster.run_json("batch", "wait", batch_id, expected_status=1 if is_committed else 4)["jobs"]
-    expected = ("succeeded", True) if is_committed else ("aborted", None)
+    expected = ("committed", True) if is_committed else ("aborted", None)
     assert (report["state"], report.get("is_publication_unconfirmed")) == expected
 
 
@@ -239,7 +239,7 @@ def test_a_new_leader_cannot_abort_a_committed_job(cluster, create_output):
     cluster.kill_process("coordinator-0")
     cluster.set_failpoint("job.expire_client", "enable")
     cluster.start_process("coordinator-0")
-    assert cluster.run_json("batch", "cancel", batch_id)["jobs"][0]["state"] == "succeeded"
+    assert cluster.run_json("batch", "cancel", batch_id)["jobs"][0]["state"] == "committed"
     cluster.clear_failpoints()
     output.check_repeat(command, is_successful=True)
     next(output.directory.glob("part-*")).unlink()

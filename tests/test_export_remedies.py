@@ -250,3 +250,17 @@ def test_the_parts_of_a_machine_that_is_lost_after_the_batch_are_restored(local_
     assert not list(Path("output").rglob("part-*"))
     assert show_failures() is None
     cluster.run_command(*command)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a returning exporter does not learn of later exports")
+def test_a_machine_that_missed_a_publication_drops_its_earlier_export(local_night):
+    cluster, night = local_night.cluster, local_night
+    manifest_path = cluster.write_json({"jobs": [SORT | {"name": "sorted"}]})
+    cluster.run_command("run", manifest_path, *night.options)
+    old_path = night.list_paths("sorted")[0]
+    cluster.kill_process(night.read_manifest("sorted")["parts"][0]["machine"].replace("worker", "exporter"))
+    cluster.run_command("run", manifest_path, *night.options)
+    cluster.run_command("cluster", "up")
+    with run_exporters_in(cluster, night.root):
+        cluster.wait_until_healthy()
+        assert not old_path.exists()

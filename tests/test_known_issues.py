@@ -30,8 +30,7 @@ def make_run_command(cluster, batch_id, output_directory):
     return ["run", cluster.write_json({"jobs": [make_sort_job()]}), "--run-id", batch_id, "--output", output_directory]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader commits an export before its publication")
-def test_the_export_of_a_succeeded_job_is_published_after_its_client_dies(cluster, tmp_path):
+def test_a_job_whose_client_dies_succeeds_only_once_its_export_is_published(cluster, tmp_path):
     cluster.run_command(*make_run_command(cluster, "old", tmp_path / "output"))
     failpoint_path = cluster.set_failpoint("export.after_commit", "once crash")
     process = cluster.start_command(*make_run_command(cluster, "new", tmp_path / "output"))
@@ -39,8 +38,9 @@ def test_the_export_of_a_succeeded_job_is_published_after_its_client_dies(cluste
     cluster.finish_command(process, expected_status=None)
     cluster.set_failpoint("job.expire_client", "enable")
     (report,) = cluster.run_json("batch", "wait", "new", expected_status=None)["jobs"]
-    expected_batch_id = "new" if report["state"] == "succeeded" else "old"
-    assert read_manifest(tmp_path / "output/sorted")["batch_id"] == expected_batch_id
+    assert (report["state"], read_manifest(tmp_path / "output/sorted")["batch_id"]) == ("committed", "old")
+    (report,) = cluster.run_json("batch", "wait", "new", "--output", tmp_path / "output")["jobs"]
+    assert (report["state"], read_manifest(tmp_path / "output/sorted")["batch_id"]) == ("succeeded", "new")
 
 
 def test_unreported_input_is_charged_after_its_worker_dies(start_cluster):

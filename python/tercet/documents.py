@@ -36,12 +36,12 @@ class _JobResult(TypedDict, total=False):
 
 
 class JobReport(_JobResult):
-    """Has `result` only if `state` is "succeeded"."""
+    """Has `result` only if `state` is "committed" or "succeeded"."""
 
     name: str
     job_id: str
     kind: str
-    state: Literal["running", "succeeded", "failed", "refused", "aborted"]
+    state: Literal["running", "committed", "succeeded", "failed", "refused", "aborted"]
     error: str | None
     snapshot: Snapshot
     rounds: Rounds

@@ -114,9 +114,11 @@ std::string format_result(const Json& result) {
 }  // namespace
 
 std::optional<std::string> find_publication_error(const Json& job) {
-  if (job["state"] != "succeeded" || !job.contains(kUnconfirmedPublicationField)) return std::nullopt;
+  // Until the cluster is finalized, the state of such a job is "succeeded".
+  if (job["state"] != "committed" && (job["state"] != "succeeded" || !job.contains(kUnconfirmedPublicationField)))
+    return std::nullopt;
   return format_text(
-      "job {} succeeded, but no client has confirmed its publication, so its directory may hold another export; "
+      "job {} is committed, but no client has confirmed its publication, so its directory may hold another export; "
       "repeat the command, or run {}",
       format_json(job["name"]), format_repair_command(job));
 }

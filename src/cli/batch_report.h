@@ -23,7 +23,7 @@ std::string format_job(const Json& job);
 std::string format_run(const Json& batch);
 std::string format_plan(const Json& plan);
 
-// Returns an error if `job` has succeeded, but no client has confirmed the publication of its export.
+// Returns an error if the export of `job` is committed, but no client has confirmed its publication.
 std::optional<std::string> find_publication_error(const Json& job);
 
 }  // namespace tercet

@@ -38,7 +38,8 @@ std::vector<Json> complete_exports(CommandContext& context, const Json& batch, c
   ClusterClient& cluster = context.get_cluster();
   const auto check_exports = [&] {
     ExportProblems current = load_file_support().check_batch_exports(
-        cluster, {batch["batch_id"], batch["submit_unix_ms"], problems.verified_job_names, get_seconds_since(start_time)},
+        cluster,
+        {batch["batch_id"], batch["submit_unix_ms"], problems.verified_job_names, get_seconds_since(start_time)},
         output);
     current.stale_job_ids = std::move(problems.stale_job_ids);
     current.lock_errors = std::move(problems.lock_errors);
@@ -81,7 +82,7 @@ std::vector<Json> complete_exports(CommandContext& context, const Json& batch, c
       problems.verified_job_names.insert_range(remaining.verified_job_names);
       problems.lock_errors.append_range(remaining.lock_errors);
       for (const Json& job : repair["jobs"]) {
-        if (job["state"] == "succeeded") continue;
+        if (job["state"] == "succeeded" || job["state"] == "committed") continue;
         failed_job_names.insert(job["name"].get<std::string>());
         if (const Json error = job.value("error", Json()); error.is_string())
           print_warning("the repair did not succeed: " + error.get<std::string>());
@@ -93,7 +94,8 @@ std::vector<Json> complete_exports(CommandContext& context, const Json& batch, c
 }
 
 std::vector<std::string> list_export_errors(const ExportProblems& problems, const ExportOptions& output) {
-  const std::string command = format_text("tercet batch repair {} {}", problems.batch_id, format_output_options(output));
+  const std::string command =
+      format_text("tercet batch repair {} {}", problems.batch_id, format_output_options(output));
   std::vector<std::string> errors;
   std::vector<std::string> expired_names;
   for (const std::string& name : problems.incomplete_job_names) {

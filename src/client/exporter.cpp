@@ -86,7 +86,7 @@ void commit_export(ClusterClient& cluster, const std::string& job_id, const std:
   request.export_id = export_id;
   request.is_pending = true;
   const Json job = cluster.call_api("POST", get_job_target(job_id, "publish"), format_export_message(request));
-  if (const std::string state = job.at("state"); state != "running" && state != "succeeded")
+  if (const std::string state = job.at("state"); state != "running" && state != "committed" && state != "succeeded")
     throw_error(ErrorCode::kCancelled, "job {} has ended with state={}", job_id, state);
 }
 

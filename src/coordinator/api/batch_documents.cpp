@@ -17,6 +17,7 @@ namespace {
 constexpr double kMinProgressForEstimate = 0.01;
 constexpr uint64_t kMaxResultTableBytes = kGiB;
 constexpr size_t kTypicalReportBytes = 2 * kKiB;
+constexpr FeatureVersion kCommittedStateVersion = 7;
 
 // What has changed about a batch's exports since the jobs' final reports.
 struct ExportUpdates {
@@ -28,7 +29,14 @@ ExportUpdates read_export_updates(BatchRun& batch) {
   return {batch.get_export_session().list_lost_parts(), batch.get_export_session().list_late_publications()};
 }
 
-// The caller of these six holds the table's lock.
+// The caller of these seven holds the table's lock.
+// A client of an earlier version would exit with status 0 for the state "committed".
+void mark_committed_job(Json& report, const JobEntry& job, const ExportUpdates& updates) {
+  if (job.lifecycle.has_ended() && job.report.contains(kUnconfirmedPublicationField) &&
+      !updates.late_publications.contains(job.spec.index) && get_cluster_feature_version() >= kCommittedStateVersion)
+    report["state"] = "committed";
+}
+
 bool is_result_unverified(const JobEntry& job) {
   return job.lifecycle.has_ended() && job.report.contains(kVerificationErrorField);
 }
@@ -72,6 +80,7 @@ void append_job_report(std::string& text, BatchRun& batch, JobEntry& job, const 
   Json report = batch.get_job_report(job);
   if (batch.is_output_missing(job)) report["is_output_missing"] = true;
   if (updates.late_publications.contains(job.spec.index)) report.erase(kUnconfirmedPublicationField);
+  mark_committed_job(report, job, updates);
   if (updates.lost_parts.contains(job.spec.index)) {
     for (const auto& [machine, indexes] : updates.lost_parts.at(job.spec.index))
       report["lost_parts"].push_back({{"machine", machine}, {"indexes", indexes}});
@@ -161,7 +170,9 @@ std::string describe_batch(BatchRun& batch, bool has_details, bool is_replayed) 
   const double elapsed_seconds = get_elapsed_seconds(summary);
   const double progress = is_finished ? 1 : batch.measure_progress();
   has_details |= is_finished;
-  const ExportUpdates updates = has_details ? read_export_updates(batch) : ExportUpdates();
+  const ExportUpdates updates =
+      has_details ? read_export_updates(batch)
+                  : ExportUpdates{.late_publications = batch.get_export_session().list_late_publications()};
   JobTable& table = batch.get_table();
   Json document = {{"version", 1},
                    {"batch_id", summary.id},
@@ -180,7 +191,9 @@ std::string describe_batch(BatchRun& batch, bool has_details, bool is_replayed) 
   document.update(describe_limiting_resource(summary.resource_seconds));
   return format_with_jobs(std::move(document), table, has_details, [&](std::string& text, JobEntry& job) {
     if (has_details) return append_job_report(text, batch, job, updates);
-    text += format_json(describe_job_state(job));
+    Json state = describe_job_state(job);
+    mark_committed_job(state, job, updates);
+    text += format_json(state);
   });
 }
 
