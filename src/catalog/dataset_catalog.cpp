@@ -62,6 +62,8 @@ struct ChangeApplier {
                                                        .created_sequence = sequence,
                                                        .ingests = {.hash_seed = catalog.position.history_hash},
                                                        .sort_key = change.sort_key});
+      // An ingest that began before a drop has the added columns of the dropped dataset. They precede every ingest.
+      get_dataset(change.dataset).column_sequences.assign(change.schema.default_values.size(), sequence - 1);
     }
     catalog.open_uploads.erase(change.ingest.upload);
     const int64_t time = catalog.retention_time.value_or(change.ingest.commit_time);
