@@ -17,11 +17,13 @@ client died just before the exchange or just after it, so any final state that i
 For such a job `batch wait` exits with status 1 and `output_errors`, for which Python raises, and `batch show` and `job show` name it.
 A repeat, `batch wait --output` or a repair confirms the publication, also after the job's end.
 
-**Still open.** The state is `succeeded` in the meantime.
+**The state (N15).** Up to 0.4.0 it was `succeeded` in the meantime. It is now `committed`, which claims nothing about the directory.
+The leader derives it in each job report, so no record changes. It does so from feature version 7 on, since a client of 0.4.0 would exit with
+status 0 for it. The `state_counts` of a listing still count the job as succeeded, beside `unconfirmed_job_count`.
 
 **Cost.** `batch wait` also exits with status 1 if the client died just after the publication. A late confirmation or a repair
 writes the new etcd key `publications/JOB`. No existing record changes its format.
 
 **Test.** `test_an_unconfirmed_publication_is_an_error_until_a_client_completes_it` and
 `test_a_paused_client_confirms_its_publication_after_the_job_has_ended` in `tests/test_export_commit.py` failed without the fix.
-`test_the_export_of_a_succeeded_job_is_published_after_its_client_dies` is still expected to fail.
+`test_a_job_whose_client_dies_succeeds_only_once_its_export_is_published` replaces the expected failure.
