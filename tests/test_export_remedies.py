@@ -1,5 +1,6 @@
 """Exit status 0 means that every export is complete, and each advised command, run literally, leaves it so."""
 
+import contextlib
 import csv
 import json
 import re
@@ -90,7 +91,8 @@ def local_night(start_cluster, tmp_path, monkeypatch):
     night = Night(cluster, root, ["--output", MACHINE_LOCAL_PATH, "--distributed"])
     night.ingest_values(range(ROW_COUNT))
     cluster.set_failpoint("export.expire_absence", "enable")
-    with run_exporters_in(cluster, root):
+    with contextlib.ExitStack() as night.exporter_stack:
+        night.exporter_stack.enter_context(run_exporters_in(cluster, root))
         yield night
 
 
@@ -260,6 +262,7 @@ def test_a_machine_that_missed_a_publication_drops_its_earlier_export(local_nigh
     old_path = night.list_paths("sorted")[0]
     cluster.kill_process(night.read_manifest("sorted")["parts"][0]["machine"].replace("worker", "exporter"))
     cluster.run_command("run", manifest_path, *night.options)
+    night.exporter_stack.close()
     cluster.run_command("cluster", "up")
     with run_exporters_in(cluster, night.root):
         cluster.wait_until_healthy()
