@@ -265,5 +265,4 @@ def test_a_machine_that_missed_a_publication_drops_its_earlier_export(local_nigh
     night.exporter_stack.close()
     cluster.run_command("cluster", "up")
     with run_exporters_in(cluster, night.root):
-        cluster.wait_until_healthy()
         assert not old_path.exists()
