@@ -159,10 +159,16 @@ def test_a_rerun_names_what_it_does_not_replace(night):
 
 def test_a_repair_without_its_snapshot_advises_a_rerun_of_the_incomplete_jobs(night):
     night.cluster.run_command(*night.make_command())
-    for name in JOBS:
-        night.list_paths(name)[0].unlink()
     night.cluster.run_command("dataset", "expire", "events", "--before", "2024-10-05")
     night.values = [value for value in night.values if value % 3 != 0]
+
+    def is_repair_refused():
+        night.list_paths("sorted")[0].unlink()
+        return night.cluster.run_command("batch", "repair", "night", *night.options, expected_status=None).returncode
+
+    wait_until(is_repair_refused, "the leader has released the snapshot")
+    for name in ("daily", "usage"):
+        night.list_paths(name)[0].unlink()
     stderr = night.cluster.run_command("batch", "repair", "night", *night.options, expected_status=1).stderr
     night.follow_advice(stderr, "rerun", "--run-id", "rerun")
     night.check_exports(batch_id="rerun")
