@@ -10,8 +10,8 @@ int get_exit_status(const Json& jobs);
 
 // Returns an error if the result of `job` was stored without a checksum.
 std::optional<std::string> find_verification_error(const Json& job);
-// Returns what a reader of the results could otherwise misinterpret.
-std::vector<std::string> list_batch_warnings(const Json& batch);
+// Returns what a reader of the results could otherwise misinterpret. `output_options` are those of the command.
+std::vector<std::string> list_batch_warnings(const Json& batch, const std::string& output_options = "");
 std::string format_unix_time(int64_t unix_ms);
 
 // Returns one row per job, then the errors, the slow machines and the lost parts. With `is_filtered`, the batch lists
@@ -23,7 +23,7 @@ std::string format_job(const Json& job);
 std::string format_run(const Json& batch);
 std::string format_plan(const Json& plan);
 
-// Returns an error if `job` has succeeded, but no client has confirmed the publication of its export.
+// Returns an error if the export of `job` is committed, but no client has confirmed its publication.
 std::optional<std::string> find_publication_error(const Json& job);
 
 }  // namespace tercet
