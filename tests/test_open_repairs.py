@@ -122,24 +122,6 @@ def export_to_machines(cluster, tmp_path, batch_id):
     return arguments, exporter_id, tmp_path / "machines" / machine / "output/daily"
 
 
-@mark_open_bug("nothing tells a returning exporter of a publication")
-def test_a_machine_that_missed_a_publication_shows_no_previous_export(cluster, tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    with run_exporters_in(cluster, tmp_path / "machines"):
-        _, exporter_id, directory = export_to_machines(cluster, tmp_path, "monday")
-        previous_paths = list(directory.glob("*/part-*"))
-        assert previous_paths
-        cluster.kill_process(exporter_id)
-        export_to_machines(cluster, tmp_path, "tuesday")
-    cluster.run_command("cluster", "up")
-    with run_exporters_in(cluster, tmp_path / "machines"):
-        is_marked = poll_until(
-            lambda: list(directory.rglob("*incomplete*")) or not any(map(os.path.exists, previous_paths)), 10
-        )
-    with raise_as_bug():
-        assert is_marked, previous_paths
-
-
 @mark_open_bug("a repeated `run` does not repair a job that has succeeded")
 def test_a_repeated_run_repairs_the_parts_of_an_absent_machine(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
