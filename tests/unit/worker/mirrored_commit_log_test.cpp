@@ -33,7 +33,7 @@ class MirroredWorker {
       if (!failed_indexes.contains(index))
         stores_.push_back(std::make_shared<CommitLogStore>(get_disk_directory(index)));
     }
-    log_ = std::make_unique<MirroredCommitLog>(disk_count_, [this] { return stores_; });
+    log_ = std::make_unique<MirroredCommitLog>(/*worker=*/0, disk_count_, [this] { return stores_; });
     return describe_history();
   }
 
