@@ -25,7 +25,7 @@ from support.storage import (
     read_if_present,
     restart_worker,
 )
-from test_several_disks import assert_first_worker_has, get_disks, ingest_tables, wait_for_disk
+from test_several_disks import assert_first_worker_has, get_disks, ingest_tables, wait_for_all_copies, wait_for_disk
 
 TWO_DISKS = ["--disks", 2]
 DISK_NAMES = ["disk-0", "disk-1"]
@@ -221,7 +221,9 @@ def test_a_partial_copy_moves_to_a_disk_with_space_for_its_group(start_cluster):
     mount_small_disks(cluster, ["worker-0"], "16m", DISK_NAMES)
     directory = get_mounted_directory(cluster, "worker-0")
     (group_directory,) = directory.glob(f"disk-*/groups/{group['id']}.group")
-    cluster.wait_until_healthy()
+    # Files that the compaction has replaced would free space after fill_disk, and the copy would be completed in place.
+    wait_for_all_copies(cluster)
+    wait_until(lambda: not list(directory.glob("disk-*/trash/*")), "the replaced groups are freed")
     kill_workers(cluster, ["worker-1"])  # No copy can start until the disk is filled.
     for path in sorted(group_directory.glob("*.segment"))[1:]:
         path.unlink()
