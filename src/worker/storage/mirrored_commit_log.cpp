@@ -132,7 +132,8 @@ void MirroredCommitLog::describe_history(SyncStorageRequest& request) {
     reported_log_ = log;
   }
   // This worker can have lost every disk that has the last reported state.
-  may_lack_reported_state_ |= std::max(get_order(position), get_order(log.position)) < get_order(get_newest_reported_position());
+  may_lack_reported_state_ |=
+      std::max(get_order(position), get_order(log.position)) < get_order(get_newest_reported_position());
 
   const bool is_log_deleted = deleted_position_ && get_order(log.position) <= get_order(*deleted_position_);
   // A state that may be outdated must not spread, or it would have a quorum after a restart.
