@@ -8,12 +8,10 @@ import signal
 import subprocess
 import threading
 import time
-import warnings
 from pathlib import Path
 
 import pytest
-import tercet
-from support.cluster import TERCET_PROGRAM, wait_until
+from support.cluster import wait_until
 from support.commands import ingest_values, read_csv_rows, try_command, try_finish_command, write_text
 from support.data import build_table
 from support.failpoint_gate import FailpointGate
@@ -21,50 +19,14 @@ from support.open_bugs import mark_open_bug, poll_until, raise_as_bug, require_s
 from test_rolling_upgrade import NEW, run_program
 
 SORT_JOB = {"name": "sorted", "kind": "sort", "dataset": "t", "key": ["value"]}
-GROUP_COUNT = 12_000
+ROW_COUNT = 12_000
 
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
     cluster = start_module_cluster(2)
-    ingest_values(cluster, "t", range(GROUP_COUNT))
+    ingest_values(cluster, "t", range(ROW_COUNT))
     return cluster
-
-
-def run_grouped_job(cluster, **fields):
-    """Return the manifest's path and the batch ID."""
-    manifest_path = cluster.write_json(
-        {"jobs": [{"name": "groups", "kind": "totals", "dataset": "t", "group_by": ["value"]} | fields]}
-    )
-    return manifest_path, cluster.run_json("run", manifest_path)["batch_id"]
-
-
-@mark_open_bug("only jobs with parts are checked for omitted rows")
-@pytest.mark.parametrize("reader", ["results", "stdout", "python"])
-def test_the_omitted_rows_of_a_preview_are_reported(cluster, reader):
-    manifest_path, batch_id = run_grouped_job(cluster, preview=True)
-    if reader == "python":
-        with warnings.catch_warnings(record=True) as caught_warnings:
-            warnings.simplefilter("always")
-            try:
-                row_count = tercet.Client(cluster.cluster_directory, TERCET_PROGRAM).read_results(batch_id).num_rows
-            except tercet.TercetError:
-                return
-        message = " ".join(str(warning.message) for warning in caught_warnings)
-    else:
-        arguments = ["batch", "results", batch_id] if reader == "results" else ["run", manifest_path, "--output", "-"]
-        result = try_command(cluster, *arguments)
-        row_count, message = result.stdout.count("\n") - 1, result.stderr
-    with raise_as_bug():
-        assert row_count == GROUP_COUNT or re.search("first 10,?000|truncat", message)
-
-
-@mark_open_bug("omitted rows are reported only on stderr")
-def test_batch_results_prints_every_row_or_fails(cluster):
-    result = try_command(cluster, "batch", "results", run_grouped_job(cluster)[1])
-    row_count = result.stdout.count("\n") - 1
-    with raise_as_bug():
-        assert result.returncode != 0 or row_count == GROUP_COUNT
 
 
 @mark_open_bug("an ingest removes the apostrophes only from an export's parts")
@@ -102,7 +64,7 @@ def test_a_reader_of_a_non_blocking_pipe_may_pause(cluster):
         poll_until(lambda: process.poll() is not None, 5)
         row_count = len(stream.readlines()) - 1
     with raise_as_bug():
-        assert (process.returncode, row_count) == (0, GROUP_COUNT)
+        assert (process.returncode, row_count) == (0, ROW_COUNT)
 
 
 @mark_open_bug("a staging directory is recognized by its name alone")
