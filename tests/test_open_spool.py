@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import test_ingest_checksum
-from support.commands import try_command
+from support.commands import read_csv_rows, try_command, write_text
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_checksum import SEED, absorb_words
 from test_ingest_skip_stored import Spool
@@ -72,6 +72,19 @@ def test_skip_stored_omits_no_record_of_a_new_file(cluster, spool, first_file):
     spool.write_file("tuesday.csv", tuesday)
     if try_ingest(spool, "--skip-stored"):
         check_values(spool, monday + tuesday)
+
+
+@mark_open_bug("a retraction is attributed to files by a sample of its records", is_strict=False)
+def test_a_file_that_a_much_larger_retraction_has_cancelled_is_not_shortened(cluster, spool):
+    spool.write_file("a.csv", [1, 2])
+    spool.store_new()
+    values = [*range(100, 50_000), 1, 2, *range(50_000, 100_000)]
+    assert try_ingest(spool, "--retract", path=write_text(cluster, "n\n" + "".join(f"{value}\n" for value in values)))
+    spool.write_file("a.csv", [1, 2, 3])
+    if try_ingest(spool, "--skip-stored"):
+        rows = read_csv_rows(cluster, "totals", spool.dataset, "--where", "n < 100", "--sum", "n")
+        with raise_as_bug():
+            assert rows == [{"count": "3", "sum_n": "6"}]
 
 
 def read_first_links(cluster):
