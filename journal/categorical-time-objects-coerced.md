@@ -8,6 +8,8 @@
 **Cause.** `convert_data_frame` checks only temporal Arrow types and `object` columns. This one is a dictionary, and its categories have the mixed
 objects.
 
-**Test.** `test_a_categorical_column_of_mixed_time_objects_is_kept_or_refused` in `tests/test_open_reader_finds.py`.
+**Fix.** The check applies to a dictionary's value type and to the column's categories, including unused ones, which Arrow converts too.
 
-**Open.**
+**Cost.** None.
+
+**Test.** `test_time_objects_of_several_types_are_refused` in `tests/test_python_values.py`.

@@ -8,6 +8,9 @@ neighbors`, or after a prompt whose command is echoed on the next line. 0.4.0 re
 **Cause.** `is_local_command` allows only `terminal` commands and `do` before `show lldp`. Any later line that mentions the command ends the prompt,
 even if it has only the command.
 
-**Test.** `test_a_chained_or_echoed_lldp_command_keeps_its_device` in `tests/test_open_reader_finds.py`.
+**Fix.** `has_local_command` splits the line at semicolons, and accepts any earlier command that stays on the device and leaves no quote or escape
+open. A line with only commands is an echo if it directly follows the prompt, or is in backquotes after a chained command.
 
-**Open.**
+**Cost.** None.
+
+**Test.** `chained_or_echoed` and `chained_or_repeated` in `tests/test_ingest_lldp.py`.

@@ -8,6 +8,9 @@ as having a connection that two ends report. The first advice, `--skip-type DEST
 **Cause.** `FlowMapper::append_reporter` hashes the addresses, ports and protocol of the record. Those that the schema lacks are not selected, and
 are 0.
 
-**Test.** `test_google_connections_are_compared_by_fields_that_the_schema_lacks` in `tests/test_open_reader_finds.py`.
+**Fix.** The mapper selects those of the five fields that no column reads, and uses them only for the comparison. Binding them like columns would
+skip or refuse rows for values that are not stored. Zeek's comparison includes `uid`, so it does not have the mistake.
 
-**Open.**
+**Cost.** A narrow schema decodes up to five more fields of a Google Cloud log.
+
+**Test.** `test_google_connections_are_compared_by_fields_that_the_schema_lacks` in `tests/test_ingest_readings.py`.

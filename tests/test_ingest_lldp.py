@@ -39,6 +39,37 @@ def test_a_terminal_log_is_recognized(prompt):
             assert read_rows(banner + format_table(prompt, ["fw1"], command=command) + prompt) == ["sw1,fw1"]
 
 
+@pytest.mark.parametrize(
+    "command",
+    [
+        "show clock ; show lldp neighbors\n08:00:00.000 UTC Mon Jan 05 2026",
+        'terminal length 0;show version | include "NXOS" ; sh lldp nei',
+        "show clock ; show lldp neighbors\n`show clock`\n08:00:00.000 UTC Mon Jan 05 2026\n`show lldp neighbors`",
+        "do-exec show lldp neighbors",
+        "show lldp neighbors\nshow lldp neighbors",
+        "sh lldp nei\n\n show lldp neighbors",
+        "show clock ; show lldp neighbors\nshow clock ; show lldp neighbors",
+    ],
+)
+def test_a_chained_or_echoed_command_keeps_its_device(command):
+    text = format_table("sw1# ", ["sw2"], command=command) + format_table("sw3(config)#", ["sw4"], command=command)
+    assert read_rows(text) == ["sw1,sw2", "sw3,sw4"]
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        'echo "show clock ; show lldp neighbors" | ssh sw1',
+        "sudo ssh sw1 'show clock ; show lldp neighbors'",
+        "sudo ssh sw1 show clock \\; show lldp neighbors",
+        "switchto vdc sw1 ; show lldp neighbors",
+        "show lldp neighbors\n% LLDP is not enabled\n$ ssh sw1\nshow lldp neighbors",
+    ],
+)
+def test_a_chained_or_repeated_command_of_another_device_is_refused(command):
+    assert "no prompt that names its device" in read_error(format_table("jump# ", ["sw2"], command=command))
+
+
 def test_a_switch_without_neighbors_and_a_neighbor_without_a_name_add_no_link():
     text = "sw2# show lldp neighbors\nERROR: No neighbour information\n" + format_table("sw1# ", ["", "fw1"])
     assert read_rows(text) == ["sw1,fw1"]

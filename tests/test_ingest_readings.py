@@ -2,6 +2,7 @@
 
 import csv
 import io
+import json
 import random
 import re
 import shlex
@@ -198,6 +199,26 @@ def test_a_google_flow_that_both_ends_report_needs_an_option(tmp_path, is_wrappe
     assert list_byte_counts(text, "--skip-type=DEST") == [100, 200]
     assert list_byte_counts(text, "--store-type=DEST") == [100, 200, 300, 110]
     assert list_byte_counts(text, "--keep", "jsonPayload." * is_wrapped + "reporter") == [100, 200, 300, 110]
+
+
+@pytest.mark.parametrize("is_wrapped", [True, False])
+@pytest.mark.parametrize(
+    "columns", [{}, {"dst_port": "u16"}, {"src_addr": "ip"}, {"src_addr": "ip", "dst_addr": "ip", "protocol": "u8"}]
+)
+def test_google_connections_are_compared_by_fields_that_the_schema_lacks(tmp_path, is_wrapped, columns):
+    schema_path = tmp_path / "schema.json"
+    columns = columns | {"bytes": "u64"}
+    schema_path.write_text(json.dumps({"columns": [{"name": name, "type": kind} for name, kind in columns.items()]}))
+    source_line = format_lines(make_google_entry("SRC", 1, 100, is_wrapped))
+    changes = {"src_ip": "10.0.0.3", "dest_ip": "2001:db8::1", "src_port": 2, "dest_port": 80, "protocol": 17}
+    for key, value in [*changes.items(), ("src_port", "1")]:
+        entry = make_google_entry("DEST", 1, 200, is_wrapped)
+        entry.get("jsonPayload", entry)["connection"][key] = value
+        text = source_line + format_lines(entry)
+        if value == "1":
+            assert "--skip-type DEST" in read_error(text, "--schema", schema_path)
+        else:
+            assert list_byte_counts(text, "--schema", schema_path) == [100, 200]
 
 
 def test_an_unnamed_zeek_log_of_only_long_open_connections_needs_an_option(tmp_path):

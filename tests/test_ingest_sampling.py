@@ -46,6 +46,26 @@ def test_ipfix_sampling_fields_give_the_rate(preview_files, encode, fields, expe
     assert preview_files(encode(row), APPLY)["records"] == [row | {"octetDeltaCount": expected, "sign": 1}]
 
 
+@ENCODERS
+@pytest.mark.parametrize("name", ["sampling_size", "samplingTimeInterval", "samplingFlowInterval"])
+def test_a_sample_size_without_its_partner_is_ordinary_data(preview_files, encode, name):
+    row = {"bytes": 7, name: 128}
+    assert preview_files(encode(row))["records"] == [row | {"sign": 1}]
+    for rate in (1, 1000):
+        (record,) = preview_files(encode(row | {"sampling_rate": rate}), APPLY)["records"]
+        assert (record["bytes"], record[name]) == (7 * rate, 128)
+
+
+@ENCODERS
+@pytest.mark.parametrize(
+    ("rate", "probability"), [(1024, 0.001), (1024, 0.000977), (1024, 0.000976), (3, 0.33), (1000, 0.0010000000475)]
+)
+def test_a_rounded_probability_agrees_with_the_rate(preview_files, encode, rate, probability):
+    fields = [("sampling_rate", rate), ("samplingProbability", probability)]
+    for ordered_fields in (fields, fields[::-1]):
+        assert list_values(preview_files(encode({"bytes": 1000, **dict(ordered_fields)}), APPLY)) == [1000 * rate]
+
+
 def test_an_interval_without_skipped_packets_is_not_sampling(preview_files):
     content = format_csv({"bytes": 7, "samplingPacketInterval": 100, "samplingPacketSpace": 0})
     assert list_values(preview_files(content)) == list_values(preview_files(content, APPLY)) == [7]
@@ -61,6 +81,9 @@ def test_an_interval_without_skipped_packets_is_not_sampling(preview_files):
         {"samplingProbability": 1.5},
         {"hashSelectedRangeMax": 100},
         {"sampling_rate": 10, "samplingInterval": 20},
+        {"samplingSize": 5},
+        {"sampling_rate": 1024, "samplingProbability": 0.002},
+        {"sampling_rate": 1024, "samplingProbability": 0.00099},
     ],
 )
 def test_sampling_fields_without_one_rate_are_refused(preview_files, fields):
@@ -103,11 +126,27 @@ def test_a_kept_column_of_a_collector_has_a_role(preview_files, encode):
 def test_column_names_decide_what_is_scaled(preview_files):
     counters = ["bytes_sent", "bytes_recv", "bytes_up", "bytes_down", "IN_PKTS", "postOctetDeltaCount", "txbytes"]
     attributes = ["mtu_bytes", "max_packet_bytes", "L4_SRC_PORT", "customer_id", "SrcAS", "iface_in", "tcpflags"]
+    attributes += ["MPLS_LABEL_1", "outer_vlan1", "dot1q_vlan2", "src_port2", "customer_id2", "frame_type"]
     row = dict.fromkeys(counters + attributes, 3) | {"sampling_rate": 100}
     assert preview_files(format_csv(row), APPLY)["records"] == [row | dict.fromkeys(counters, 300) | {"sign": 1}]
 
 
-@pytest.mark.parametrize("name", ["volume", "rx", "window_bytes", "bytes_per_port", "traffic_vlan10"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "volume",
+        "rx",
+        "window_bytes",
+        "bytes_per_port",
+        "traffic_vlan10",
+        "frames_vlan10",
+        "rx_mbit_port1",
+        "frames_native_vlan",
+        "rxKbpsIf",
+        "retransmits_port_443",
+        "broadcasts_if3_in",
+    ],
+)
 def test_a_column_of_unknown_role_is_refused_only_in_a_sampled_row(preview_files, name):
     rows = [{"bytes": 7, name: 3, "sampling_rate": rate} for rate in (1, 100)]
     assert list_values(preview_files(format_csv(rows[0]), APPLY), name) == [3]

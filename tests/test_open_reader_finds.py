@@ -1,7 +1,6 @@
 """Open bugs of the readers, the repair and the backup procedure. Each test fails on its last assertion."""
 
 import contextlib
-import json
 import re
 import tarfile
 from datetime import UTC, datetime
@@ -11,13 +10,10 @@ import pyarrow as pa
 import pytest
 from support.cluster import TERCET_PROGRAM, Cluster, wait_until
 from support.disks import mount_small_disks
-from support.dry_run import preview_input
 from support.storage import configure_storage, generate_rows, ingest_rows, kill_workers
 from tercet import Client
 from test_backup_procedures import read_documented_scripts, run_script
-from test_ingest_lldp import format_table
 from test_ingest_misreads import format_lines
-from test_ingest_readings import make_google_entry
 from test_space_priorities import measure_used_share
 
 
@@ -65,27 +61,6 @@ def test_the_host_backup_has_the_segments_of_a_linked_data_directory(start_clust
     run_script(cluster, read_documented_scripts()["host_backup"])
     with tarfile.open(cluster.directory / "host-backup.tar") as archive:
         assert any(name.endswith(".segment") for name in archive.getnames())
-
-
-@mark_open_bug("journal/narrow-schema-merges-google-connections.md")
-def test_google_connections_are_compared_by_fields_that_the_schema_lacks(tmp_path):
-    schema_path = tmp_path / "schema.json"
-    columns = [{"name": "start_time", "type": "timestamp"}, {"name": "bytes", "type": "u64"}]
-    schema_path.write_text(json.dumps({"columns": columns}))
-    entries = [make_google_entry(reporter, port, 100, is_wrapped=True) for reporter, port in [("SRC", 1), ("DEST", 2)]]
-    assert preview_input(format_lines(*entries), "--schema", schema_path).get("record_count") == 2
-
-
-@mark_open_bug("journal/chained-lldp-command-is-refused.md")
-@pytest.mark.parametrize("command", ["show clock ; show lldp neighbors", "show lldp neighbors\nshow lldp neighbors"])
-def test_a_chained_or_echoed_lldp_command_keeps_its_device(command):
-    assert preview_input(format_table("sw1# ", ["sw2"], command=command)).get("record_count") == 1
-
-
-@mark_open_bug("journal/counter-ending-in-attribute-is-unscaled.md")
-def test_a_counter_whose_name_ends_in_an_attribute_is_scaled_or_refused():
-    document = preview_input("host,bytes,frames_vlan10,sampling_rate\na,100,2,1000\n", "--apply-sampling-rate")
-    assert "error" in document or document["records"][0]["frames_vlan10"] == 2000
 
 
 @mark_open_bug("journal/categorical-time-objects-coerced.md")

@@ -88,6 +88,8 @@ def _describe_value_type(value: Any) -> str:
 
 def _check_time_objects(name: str, column: Any) -> None:
     """Raise ValueError if `column` has objects of several types, which Arrow would all read like the first."""
+    if column.dtype == "category":
+        column = column.cat.categories  # Arrow converts the unused ones too.
     type_names = sorted(set(map(_describe_value_type, column.dropna()))) if column.dtype == object else []
     if len(type_names) > 1:
         raise ValueError(f"the column {name!r} mixes {' and '.join(type_names)}; convert its values to one type")
@@ -109,6 +111,6 @@ def convert_data_frame(frame: Any) -> pa.Table:
     frame = frame.reset_index(names) if names else frame
     table = pa.Table.from_pandas(frame, preserve_index=False)
     for position, field in enumerate(table.schema):
-        if pa.types.is_temporal(field.type):
+        if pa.types.is_temporal(field.type.value_type if pa.types.is_dictionary(field.type) else field.type):
             _check_time_objects(field.name, frame.iloc[:, position])
     return table

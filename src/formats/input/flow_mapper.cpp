@@ -76,7 +76,7 @@ class FlowMapper final : public RecordMapper {
     description = binding_.description;
     note_unstored_fields(table, description);
     select_connection_field(table);
-    if (compares_reporters_) compared_keys_.push_back(table.field_names[*row_types_.field_index]);
+    if (compares_reporters_) select_reporter_fields(table);
     field_names_ = table.field_names;
     is_field_selected_ = table.is_field_selected;
     value_options = resolve_value_options(options, format.has_utc_times);
@@ -197,6 +197,28 @@ class FlowMapper final : public RecordMapper {
     return index;
   }
 
+  // Selects the addresses, ports and protocol that the schema does not read.
+  void select_reporter_fields(Table& table) {
+    compared_keys_.push_back(table.field_names[*row_types_.field_index]);
+    const auto select_endpoint = [&](FlowWord word, const FieldList& bound_fields, std::string_view names) {
+      if (!bound_fields.empty()) return;
+      FieldList& list = unstored_endpoints_.emplace_back(word, FieldList{}).second;
+      for (const std::string& name : split_names(names, '|')) {
+        const std::optional<size_t> known_index = table.find_field(name);
+        const bool is_unstored = known_index ? !table.is_field_selected[*known_index] : table.has_field(name);
+        const std::optional<size_t> index = table.select_field(name);  // Any JSON record can introduce the key.
+        if (!index) continue;
+        list.push_back({*index});
+        if (is_unstored && table.has_optional_fields) compared_keys_.push_back(table.field_names[*index]);
+      }
+    };
+    select_endpoint(kSrcAddr, fields_.src_addr, format_.src_addr);
+    select_endpoint(kDstAddr, fields_.dst_addr, format_.dst_addr);
+    select_endpoint(kSrcPort, fields_.src_port, format_.src_port);
+    select_endpoint(kDstPort, fields_.dst_port, format_.dst_port);
+    select_endpoint(kProtocol, fields_.protocol, format_.protocol);
+  }
+
   // A dataset with the reporter as a column tells the two entries of a flow apart.
   bool must_compare_reporters() const {
     return format_.has_reporter_types && row_types_.field_index &&
@@ -211,10 +233,16 @@ class FlowMapper final : public RecordMapper {
   }
 
   // The two ends have their own intervals and samples, so only the addresses, ports and protocol are compared.
-  void append_reporter(FlowRowReader& reader, const FlowRecord& record,
-                       std::vector<ConnectionRegistry::Row>& rows) const {
+  void append_reporter(FlowRowReader& reader, FlowRecord record, std::vector<ConnectionRegistry::Row>& rows) const {
     const std::string_view reporter = read_row_type(reader);
     if (reporter.empty() || row_types_.find_requested_action(reporter)) return;
+    // An invalid value that is not stored is no error, and is compared as text.
+    for (const auto& [word, list] : unstored_endpoints_) {
+      if (word < kSrcPort && reader.try_read_address(list, &record[word])) continue;
+      const std::string_view text = reader.read_text(list);
+      const std::optional<double> number = text.empty() ? 0 : try_parse_number<double>(text);
+      record[word] = number ? encode_f64(*number) : hash_bytes(view_bytes(text));
+    }
     rows.push_back(
         {.connection_hash = hash_endpoints(1, record),
          .duration_bits = static_cast<uint32_t>(hash_bytes(view_bytes(reporter))) & ConnectionRegistry::kDurationMask,
@@ -432,6 +460,7 @@ class FlowMapper final : public RecordMapper {
   std::vector<bool> is_field_selected_;
   std::optional<size_t> connection_field_;
   std::optional<size_t> state_field_;
+  std::vector<std::pair<FlowWord, FieldList>> unstored_endpoints_;
   std::vector<std::string> compared_keys_;  // Not stored. The JSON decoder reports only the keys that are not selected.
   const bool compares_reporters_ = must_compare_reporters();
   const size_t sign_word_;

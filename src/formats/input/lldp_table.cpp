@@ -20,17 +20,36 @@ struct Prompt {
   std::string_view device;
   bool lists_neighbors = false;
   bool is_local = false;  // `device` is a switch, and ran the command itself.
+  bool has_several_commands = false;
 };
 
-// Returns false for the prompt of a shell or one with a timestamp, and for a command that another device runs, as with
-// ssh.
-bool is_local_command(std::string_view line) {
+// Returns true if `pattern` matches the start of `text`.
+bool matches_prefix(std::string_view text, const std::regex& pattern) {
   constexpr size_t kMaxMatchSize = 512;
-  static const std::regex kPattern(
-      R"(\s*(\w+(/\w+)+:)?[^@~:\\\[\]#>(]+(\([^#>]*)?[#>]\s*(ter[^;]*;\s*)*(do\s+)?sh(ow?)?\s+lldp\s)",
-      std::regex::icase);
-  line = line.substr(0, kMaxMatchSize);
-  return std::regex_search(line.begin(), line.end(), kPattern, std::regex_constants::match_continuous);
+  text = text.substr(0, kMaxMatchSize);
+  return std::regex_search(text.begin(), text.end(), pattern, std::regex_constants::match_continuous);
+}
+
+// Returns true if one of `commands`, which semicolons separate, is `show lldp`, and the same device runs it.
+bool has_local_command(std::string_view commands) {
+  static const std::regex kShowLldp(R"(\s*(do(-exec)?\s+)?sh(ow?)?\s+lldp\s)", std::regex::icase);
+  static const std::regex kDeviceChange(
+      R"(\s*(do(-exec)?\s+)?(ssh|tel|rlogin|conn|attach|session|switch(to|b|n)|changeto|hostn))", std::regex::icase);
+  for (const auto characters : std::views::split(commands, ';')) {
+    const std::string_view command(characters);
+    if (matches_prefix(command, kShowLldp)) return true;
+    // A quoted or escaped semicolon is part of an argument, such as the remote command of ssh.
+    const bool is_incomplete = command.ends_with('\\') || std::ranges::count(command, '"') % 2 != 0 ||
+                               std::ranges::count(command, '\'') % 2 != 0;
+    if (is_incomplete || matches_prefix(command, kDeviceChange)) return false;
+  }
+  return false;
+}
+
+// Returns false for the prompt of a shell, and for one with a timestamp.
+bool has_switch_prompt(std::string_view line) {
+  static const std::regex kPattern(R"(\s*(\w+(/\w+)+:)?[^@~:\\\[\]#>(]+(\([^#>]*)?[#>])");
+  return matches_prefix(line, kPattern);
 }
 
 // Parses "sw1# sh lldp nei", "sw1(config)#", "sw1>" or "RP/0/RP0/CPU0:sw1#".
@@ -41,7 +60,10 @@ std::optional<Prompt> parse_prompt(std::string_view line) {
   device.remove_prefix(device.rfind(':') + 1);
   const std::string command = normalize_name(line.substr(end));
   const bool lists_neighbors = command.contains("lldpn") || command.ends_with("lldptable");
-  return Prompt{device, lists_neighbors, lists_neighbors && is_local_command(line)};
+  return Prompt{.device = device,
+                .lists_neighbors = lists_neighbors,
+                .is_local = lists_neighbors && has_switch_prompt(line) && has_local_command(line.substr(end + 1)),
+                .has_several_commands = line.contains(';')};
 }
 
 bool is_column_header(std::string_view line) {
@@ -67,10 +89,12 @@ class LldpParser {
     check_input(!line.contains('\0'), "the line is not text{}", get_encoding_advice(line));
     const std::string_view content = trim_spaces(line);
     if (content.empty()) return;
+    const bool follows_prompt = std::exchange(is_after_prompt_, false);
     // Within a table, a name can contain '#'.
     if (const auto prompt = parse_prompt(line); prompt && (header_.empty() || prompt->lists_neighbors)) {
       finish_command();
       prompt_ = *prompt;
+      is_after_prompt_ = true;
     } else if (is_column_header(line)) {
       check_input(header_.empty(), "the previous LLDP table has no total; it is truncated");
       if (prompt_.lists_neighbors) check_terminal_output(prompt_.device);
@@ -81,6 +105,9 @@ class LldpParser {
       first_link_index_ = links.size();
       has_unread_output_ = false;
     } else if (header_.empty()) {
+      // A terminal can echo the command line. NX-OS prints each of several commands in backquotes before its output.
+      if (follows_prompt && has_local_command(content)) return;
+      if (prompt_.has_several_commands && content.starts_with('`') && has_local_command(content.substr(1))) return;
       // The command after an unrecognized prompt, such as "$ ssh sw2", is not that of the previous prompt's device.
       if (normalize_name(content).contains("lldpn")) prompt_.is_local = false;
       // The other lines are a device's error message, as when it has no neighbors.
@@ -152,6 +179,7 @@ class LldpParser {
   std::string_view wrapped_name_;  // Its other columns are on the next line.
   size_t first_link_index_ = 0;    // Of the current table.
   bool has_unread_output_ = false;
+  bool is_after_prompt_ = false;
 };
 
 }  // namespace

@@ -99,6 +99,21 @@ SamplingRate compute_rate(const ElementValues& values, size_t index) {
   return reduce_rate(population, sample_size);
 }
 
+// Returns true for a sample size without its partner, which does not say that anything was skipped.
+bool is_unpaired_size(const ElementValues& values, size_t index) {
+  return kElements[index].kind == ElementKind::kSampleSize && !kElements[index].is_rate_if_alone && !values[index + 1];
+}
+
+// Returns true if `probability`, which is positive, is 1 / `rate` to its last non-zero digit, or to within 0.1%.
+bool is_rounded_probability(Word probability, SamplingRate rate) {
+  Word last_digit_unit = 1;
+  while (probability % (last_digit_unit * 10) == 0) last_digit_unit *= 10;
+  const double exact_probability =
+      kProbabilityScale * static_cast<double>(rate.sample_size) / static_cast<double>(rate.population);
+  return std::abs(exact_probability - static_cast<double>(probability)) <=
+         std::max(static_cast<double>(last_digit_unit) / 2, exact_probability / 1000);
+}
+
 // Rounds to the nearest integer, and a half away from zero.
 template <class Integer>
 Integer multiply_count(Integer count, SamplingRate rate, std::string_view column_name) {
@@ -229,15 +244,27 @@ SamplingRate SamplingRule::read_rate(FieldTexts texts, size_t row, const FieldPa
   }
   SamplingRate rate;
   size_t rate_field_index = field_index;
-  for (const Field& field : fields_ | std::views::filter(is_set)) {
-    field_index = field.index;
-    const SamplingRate field_rate = compute_rate(values, field.element_index);
-    if (!field_rate.is_sampled()) continue;
-    check_input(!field.is_undecided, "{}", refusal_);
-    check_input(!rate.is_sampled() || rate == field_rate, "another field of this row gives the sampling rate {}/{}; {}",
-                rate.population, rate.sample_size, kUnscaledAdvice);
-    rate = field_rate;
-    rate_field_index = field.index;
+  const auto is_unpaired = [&](const Field& field) { return is_unpaired_size(values, field.element_index); };
+  // A probability can be rounded, so it is compared with the rate of the other fields.
+  for (const bool is_probability : {false, true}) {
+    for (const Field& field : fields_ | std::views::filter(is_set)) {
+      if ((kElements[field.element_index].kind == ElementKind::kProbability) != is_probability) continue;
+      // An unpaired size is an error only if an option asks for a rate that no other field has.
+      if (is_unpaired(field) &&
+          (field.is_undecided || !std::ranges::all_of(fields_ | std::views::filter(is_set), is_unpaired)))
+        continue;
+      field_index = field.index;
+      const SamplingRate field_rate = compute_rate(values, field.element_index);
+      if (!field_rate.is_sampled()) continue;
+      check_input(!field.is_undecided, "{}", refusal_);
+      if (is_probability && rate.is_sampled() && is_rounded_probability(values[field.element_index].value_or(1), rate))
+        continue;
+      check_input(!rate.is_sampled() || rate == field_rate,
+                  "another field of this row gives the sampling rate {}/{}; {}", rate.population, rate.sample_size,
+                  kUnscaledAdvice);
+      rate = field_rate;
+      rate_field_index = field.index;
+    }
   }
   field_index = rate_field_index;
   return rate;
