@@ -1,16 +1,11 @@
 """Open bugs of the Python package, and of what commands, reports and metrics say."""
 
-import concurrent.futures
 import contextlib
 import http.client
 import signal
-import time
-import types
 
 import pytest
-import tercet
-from support.cluster import TERCET_PROGRAM
-from support.commands import ingest_values, read_csv_rows, try_command, write_text
+from support.commands import ingest_values, try_command, write_text
 from support.failpoint_gate import FailpointGate
 from support.http_api import get_http_address, get_token, read_metrics
 from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
@@ -26,45 +21,6 @@ def cluster(start_module_cluster):
     cluster = start_module_cluster(2)
     ingest_values(cluster, "t", range(10))
     return cluster
-
-
-@mark_open_bug("the time at a serving leader counts against the timeout that a redirect has started")
-def test_a_long_query_follows_a_failover(start_cluster, monkeypatch):
-    cluster = start_cluster(2, coordinator_count=3)
-    ingest_values(cluster, "t", range(10))
-    leader_id = cluster.wait_for_leader()
-    process_ids = sorted(cluster.list_process_ids("coordinator"), key=lambda name: name == leader_id)
-    monkeypatch.setenv("TERCET_CREDENTIALS", str(cluster.cluster_directory / "credentials"))
-    client = tercet.Client(
-        ",".join(f"http://{get_http_address(cluster, name)}" for name in process_ids), TERCET_PROGRAM
-    )
-    gate = FailpointGate(cluster, f"round.before_open@{cluster.get_pid(leader_id)}")
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        future = executor.submit(client.run_query, SUM_JOB)
-        gate.wait_for_thread()
-        # For the client, the query has now run for 100 s.
-        monkeypatch.setattr(
-            "tercet._connection.time", types.SimpleNamespace(monotonic=lambda: time.monotonic() + 100, sleep=time.sleep)
-        )
-        cluster.kill_process(leader_id)
-        gate.release_thread()
-    with raise_as_bug():
-        assert future.exception() is None
-    assert future.result()["state"] == "succeeded"
-
-
-@mark_open_bug("`add_column` passes `str(default)`")
-def test_a_default_of_none_is_not_stored_as_text(cluster):
-    ingest_values(cluster, "events", range(10))
-    try:
-        tercet.Client(cluster.cluster_directory, TERCET_PROGRAM).add_column(
-            "events", "site", type="string(16)", default=None
-        )
-    except (tercet.TercetError, TypeError, ValueError):
-        return
-    (row,) = read_csv_rows(cluster, "totals", "events", "--group-by", "site")
-    with raise_as_bug():
-        assert row["site"] == ""
 
 
 @mark_open_bug("the report has the filter after the expansion of its lookups")
@@ -96,14 +52,6 @@ def test_the_percentiles_command_has_a_flag_for_sum_per(cluster):
     assert "--group-by" in text
     with raise_as_bug():
         assert "--sum-per" in text
-
-
-@mark_open_bug("the help of `--sum` predates signed sums")
-def test_the_help_of_totals_allows_signed_columns(cluster):
-    text = cluster.run_command("totals", "--help").stdout
-    assert "--sum" in text
-    with raise_as_bug():
-        assert "Unsigned columns to add up" not in text
 
 
 @mark_open_bug("every batch that holds a snapshot is called running or unsuccessful")

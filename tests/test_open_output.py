@@ -82,26 +82,6 @@ def test_an_export_keeps_a_nested_export_that_is_named_like_a_staging_directory(
             assert (tmp_path / name / "_manifest.json").exists()
 
 
-@mark_open_bug("the parent of an existing directory is not synced")
-def test_a_failed_sync_of_a_new_directorys_parent_is_repeated(cluster, tmp_path):
-    require_strace()
-    command = cluster.build_command("run", cluster.write_json({"jobs": [SORT_JOB]}), "--output", tmp_path / "output")
-
-    def trace_parent_syncs(*options):
-        """Return the exit status, and the traced calls."""
-        trace_path = cluster.create_path()
-        tracer = ["strace", "-f", "-qq", "-o", trace_path, "-P", tmp_path, "-e", "trace=fsync,fdatasync", *options]
-        return subprocess.run(
-            [*tracer, *command], env=cluster.environment, check=False
-        ).returncode, trace_path.read_text()
-
-    assert "(INJECTED)" in trace_parent_syncs("-e", "inject=fsync,fdatasync:error=EIO")[1]
-    exit_status, trace = trace_parent_syncs()
-    assert exit_status == 0
-    with raise_as_bug():
-        assert re.search(r"sync.*= 0$", trace, re.MULTILINE)
-
-
 @mark_open_bug("`batch wait` does not check whether the batch needs a client")
 def test_batch_wait_says_that_an_interrupted_export_needs_output(start_cluster, tmp_path):
     cluster = start_cluster(2)

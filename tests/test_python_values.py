@@ -66,3 +66,12 @@ def test_a_broken_pipe_of_the_stream_stores_nothing(cluster, client):
             "cut", pa.RecordBatchReader.from_batches(pa.schema({"number": "int64"}), generate_batches())
         )
     assert "cut" not in list_dataset_names(cluster)
+
+
+@pytest.mark.parametrize("default", [None, np.nan, pd.NA, pd.NaT], ids=str)
+def test_a_missing_default_is_not_stored_as_text(client, default):
+    dataset = f"defaults_{type(default).__name__.lower()}"
+    client.ingest_table(dataset, pa.table({"number": [1]}))
+    with pytest.raises(TypeError, match="no missing value"):
+        client.add_column(dataset, "site", type="string(16)", default=default)
+    client.add_column(dataset, "site", type="string(16)", default="None")

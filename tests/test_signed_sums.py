@@ -109,3 +109,7 @@ def test_signed_weights_give_the_results_of_their_magnitudes_with_inverted_signs
             assert [int(item["weight"]) for item in result["items"]] == [
                 total << shift for _, total in totals.most_common(5)
             ]
+
+
+def test_the_help_of_totals_allows_signed_columns(cluster):
+    assert "Integer columns to add up" in cluster.run_command("totals", "--help").stdout

@@ -75,8 +75,9 @@ class LeaderConnection:
         except OSError as error:
             raise TercetError("invalid_input", f"cannot read the cluster's credentials: {error}") from error
         index, connection = self._take_connection()
-        deadline = None
+        outage_seconds = 0.0
         while True:
+            start_time = time.monotonic()
             try:
                 status, content = self._send_request(index, connection, path, body)
                 if status not in (HTTPStatus.TEMPORARY_REDIRECT, HTTPStatus.SERVICE_UNAVAILABLE):
@@ -85,12 +86,13 @@ class LeaderConnection:
             except (OSError, HTTPException) as error:
                 last_error = repr(error)
             connection.close()
-            deadline = deadline or time.monotonic() + LEADER_TIMEOUT_SECONDS
-            if time.monotonic() > deadline:
-                raise TercetError("unavailable", f"no coordinator served POST {path}: {last_error}")
             index = (index + 1) % len(self.addresses)
             if index == 0:
                 time.sleep(0.05)
+            # An attempt lasts longer than one wait and one probe only while its coordinator answers the probes.
+            outage_seconds += min(time.monotonic() - start_time, 2 * PROBE_TIMEOUT_SECONDS)
+            if outage_seconds > LEADER_TIMEOUT_SECONDS:
+                raise TercetError("unavailable", f"no coordinator served POST {path}: {last_error}")
             connection = self._create_connection(index)
         with self.lock:
             self.idle_connections.append((os.getpid(), index, connection))

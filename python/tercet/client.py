@@ -22,6 +22,7 @@ from tercet.errors import TercetError as TercetError
 
 PathLike = str | os.PathLike[str]
 Document = Mapping[str, Any]
+MISSING_VALUE_TEXTS = ("None", "nan", "<NA>", "NaT")  # Of Python, NumPy and pandas.
 
 
 def _convert_numpy_value(value: Any) -> Any:
@@ -198,6 +199,8 @@ class Client:
 
     def add_column(self, dataset: str, column: str, *, type: str, default: object) -> dict[str, Any]:
         """Append a column of `type`, such as "u32". Earlier records and files without the field get `default`."""
+        if not isinstance(default, str) and str(default) in MISSING_VALUE_TEXTS:
+            raise TypeError(f"default is {default}, but a column has no missing value: pass a value of type {type}")
         text = default.hex() if isinstance(default, bytes) else str(default)
         flags = [f"--default={text}"] if text else ["--default", ""]
         return self._run_command(["dataset", "add-column", *flags], [dataset, column], {"type": type})

@@ -82,7 +82,7 @@ std::vector<JobKind> list_grouping_kinds() {
            .description = "Exact counts, sums and distinct counts per group",
            .example = "flows --group-by src_addr --sum bytes --order-by sum_bytes --limit 10",
            .fields = {describe_group_field(),
-                      {"sum", kTextList, "Unsigned columns to add up"},
+                      {"sum", kTextList, "Integer columns to add up"},
                       {"distinct", kTextList, "Terms whose distinct tuples are counted"},
                       {"order_by", kText, "With --limit: count, sum_COLUMN or distinct_count"},
                       {"limit", kNumber, "Keep this many rows with the greatest figure"},
