@@ -1,11 +1,18 @@
-# A denied listing of `_delta_log` admits removed files (Open)
+# A denied listing of `_delta_log` admitted removed files (CT3)
 
 **Found by** the clients tester (a model), with MinIO's temporary credentials.
 
-**How it shows.** The credentials' `s3:ListBucket` has an `s3:prefix` condition for one partition of a Delta Lake table. An ingest of that
-partition exits with status 0 and no note, and also stores the files that the log has removed. That happens even if they may read the log's objects.
+**How it showed.** The credentials' `s3:ListBucket` had an `s3:prefix` condition for one partition of a Delta Lake table. An ingest of that
+partition exited with status 0 and no note, and also stored the files that the log had removed.
 
-**Cause.** `ObjectSnapshot::try_request` ignores a denial, so that such credentials can ingest a plain prefix, and `detect_table_format` only
-lists. A request for the first commit or for `_last_checkpoint` would show this table. If those are denied too, the evidence is missing.
+**Cause.** `ObjectSnapshot::try_request` ignored a denial, so that such credentials can ingest a plain prefix, and `detect_table_format` only listed.
 
-**Test.** `test_a_denied_listing_of_a_delta_log_admits_no_removed_file` in `tests/test_open_client_finds.py` is an expected failure.
+**Fix.** The snapshot remembers denied listings. After one, the detection requests the first commit and `_last_checkpoint`, and likewise the usual object
+of Hudi and of Spark streaming. A table that is found so is refused: without the listing, a missing commit and a denied one give the same status,
+so the latest version is unknown.
+
+**Limit.** If those objects are denied too, a table gives the same responses as a plain prefix. The ingest then reads the files, with a note.
+
+**Cost.** Up to four HEAD requests for each parent directory whose listing is denied.
+
+**Test.** `test_a_denied_listing_of_a_delta_log_admits_no_removed_file` in `tests/test_open_client_finds.py`.

@@ -33,6 +33,7 @@ class RegistryView {
   // See ReadRegistryRequest::Response.
   int64_t get_untracked_commit_time() const { return untracked_commit_time_; }
   bool has_forgotten_ingests() const { return has_forgotten_ingests_; }
+  bool has_replaced_ingest() const { return !replaced_id_.empty(); }
 
  private:
   ReadRegistryRequest::Response read_registry(const ReadRegistryRequest& request);

@@ -7,6 +7,7 @@
 #include "cli/files/ingest_digests.h"
 #include "cli/files/retractions.h"
 #include "cli/files/stored_prefix.h"
+#include "cli/files/table_sources.h"
 #include "cli/files/version_history.h"
 
 namespace tercet {
@@ -181,11 +182,12 @@ void find_stored_records(std::span<TrackedFile> files, RegistryView& registry, c
 
 bool is_content_stored(const TrackedFile& file, const RegistryView& registry) {
   if (registry.find_entry(file.make_content_key()) == nullptr) return false;
-  // A table that has appended the rows of one of its files again has them twice.
+  // A table that has appended the rows of one of its current files again has them twice.
   const InputFile& input = file.input;
   const RegistryMatch* match = registry.find_entry(file.make_first_record_key());
-  return input.table_directory.empty() || input.may_be_rewritten || find_path_version(file, registry) != nullptr ||
-         match == nullptr || !match->version.value().path.starts_with(input.table_directory + '/');
+  if (input.table_directory.empty() || input.provenance.may_be_rewritten) return true;
+  return find_path_version(file, registry) != nullptr || match == nullptr ||
+         !input.table_version->file_paths.contains(match->version.value().path);
 }
 
 // Returns whether `version` may be what `file` has grown into since it was read.
@@ -272,10 +274,7 @@ void check_registry_covers(const TrackedFile& file, const RegistryView& registry
       "cannot verify whether {} is stored, since the dataset has forgotten the files of some batches that may be "
       "newer than it; omit the file, or if it is not stored, ingest it alone without --skip-stored",
       file.input.path);
-  check_input(!file.input.may_be_rewritten || registry.get_position().created_sequence == 0,
-              "cannot verify which records of {} are stored, since its Delta Lake table may have moved them from other "
-              "files; ingest the table into a new dataset",
-              file.input.path);
+  if (may_have_unknown_sources(file, registry)) refuse_moved_rows(file);
 }
 
 // Returns the entries of the stored `files` that `registry` lacks, and a note for each that is at a new path.
@@ -328,6 +327,8 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
   // In this order, a file that another ingest stores meanwhile cannot appear to have grown from its own version.
   fetch_versions(files, registry);
   fetch_content_entries(files, registry);
+  const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry);
+  for (TrackedFile& file : files) file.input.provenance.may_be_rewritten |= reinserted_files.contains(&file);
   select_stored_views(files, registry, options, thread_count);
   const std::map<RegistryKey, std::string> untracked_ingest_ids = find_untracked_ingests(files, registry);
 
@@ -370,9 +371,15 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
   fetch_versions(files, registry);
   check_retractions_match_schema(files, registry, options.schema.value());
   find_predecessor_retractions(files, registry);
+  const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry);
   std::vector<const TrackedFile*> new_files;
   for (TrackedFile& file : files) {
     if (!file.status || file.records.count == 0 || cancels_successor(file, registry)) continue;
+    // A retraction or a replacement is meant for a dataset that has the table's rows.
+    const bool adds_rows = !file.is_retraction() && !registry.has_replaced_ingest();
+    const bool may_be_stored =
+        reinserted_files.contains(&file) || (adds_rows && may_have_unknown_sources(file, registry));
+    if (may_be_stored && find_path_version(file, registry) == nullptr) refuse_moved_rows(file);
     std::vector<RegistryMatch> predecessors = list_predecessors(file, registry);
     for (const auto& [version, is_undone] : predecessors) {
       check_input(!is_overtaken(file, version.value()),

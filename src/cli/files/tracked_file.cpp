@@ -126,6 +126,15 @@ TrackedFile::TrackedFile(InputFile file, bool is_retraction)
     identity += '\0' + name + (value ? '=' + *value : "");
 }
 
+TrackedFile TrackedFile::make_sibling(const std::string& path) const {
+  TrackedFile sibling = *this;
+  sibling.identity.replace(1, input.canonical_path.size(), path);
+  sibling.input.path = sibling.input.canonical_path = path;
+  sibling.records = {};
+  sibling.earlier_records.clear();
+  return sibling;
+}
+
 RegistryKey TrackedFile::make_status_key() const {
   return hash_key_text(format_text("status {} {}", status.value().hash, identity));
 }

@@ -83,6 +83,9 @@ struct TrackedFile {
   TrackedFile make_view(size_t added_column_count) const;
   std::vector<TrackedFile> list_earlier_views() const;
 
+  // Returns a file without records that has the path key of `path`, in the same partition. It need not exist.
+  TrackedFile make_sibling(const std::string& path) const;
+
   FileVersion make_version(const std::string& ingest_id) const;
   InputFileDigest make_digest() const;
   // Since `status` was read. This includes a symbolic link in `input.path` that leads to another file now.

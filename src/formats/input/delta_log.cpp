@@ -106,14 +106,12 @@ void check_column_mapping(const json& metadata) {
               "column mapping hides dropped columns that the files still have");
 }
 
-std::set<std::string> list_string_columns(const json& metadata) {
-  std::set<std::string> names;
-  if (!metadata.contains("schemaString")) return names;
-  for (const json& field : get_member(json::parse(metadata["schemaString"].get<std::string>()), "fields")) {
-    if (field.at("type") == "string") names.insert(field.at("name").get<std::string>());
-  }
-  return names;
+json list_schema_fields(const json& metadata) {
+  if (!metadata.contains("schemaString")) return json::array();
+  return get_member(json::parse(metadata["schemaString"].get<std::string>()), "fields");
 }
+
+bool is_data_change(const json& action) { return get_member(action, "dataChange") != false; }
 
 // The files of a log, by version.
 struct LogFiles {
@@ -144,54 +142,111 @@ LogFiles list_log_files(const Path& directory) {
     paths.push_back(path);
     if (paths.size() == part_count) log.checkpoints[*version] = paths;
   }
+  check_input(!is_input_listing_denied(directory), "the listing of {}/ is denied (allow s3:ListBucket for that prefix)",
+              directory.native());
   return log;
 }
+
+// The files that commits have removed from one partition. Equal rows are in the same partition.
+struct PartitionRemovals {
+  std::shared_ptr<std::vector<std::string>> paths = std::make_shared<std::vector<std::string>>();
+  // The number of `paths` up to the last deletion. A deleted file may have had the rows of any earlier one.
+  size_t deleted_count = 0;
+  ColumnRanges deleted_ranges;
+};
 
 class LogReplay {
  public:
   explicit LogReplay(Path table_directory) : table_directory_(std::move(table_directory)) {}
 
-  void apply_file(const Path& path) try {
-    std::map<Path, DeltaFile> added_files;  // A commit can remove and add one path, in either order.
-    bool may_move_rows = is_in_checkpoint_;
-    read_actions(path, [&](const json& action) {
-      if (const json file = get_member(action, "add"); !file.is_null())
-        added_files[resolve_path(table_directory_, file)] = parse_file(file);
-      if (const json file = get_member(action, "remove"); !file.is_null() && !is_in_checkpoint_) {
-        snapshot_.erase(resolve_path(table_directory_, file));
-        may_move_rows = true;
-      }
-      if (const json file = get_member(action, "sidecar"); !file.is_null())
-        sidecar_paths_.push_back(resolve_path(table_directory_ / kDeltaLogName / "_sidecars", file));
-      if (!get_member(action, "protocol").is_null()) protocol_ = action["protocol"];
-      if (!get_member(action, "metaData").is_null()) metadata_ = action["metaData"];
-    });
-    for (auto& [file_path, file] : added_files) {
-      file.may_be_rewritten = may_move_rows;
-      snapshot_[file_path] = std::move(file);
+  void apply_commit(const Path& path) {
+    FileActions actions;
+    read_file(path, actions);
+    // A commit can remove and add one path, in either order.
+    for (const auto& [file_path, is_deletion] : actions.removals) {
+      if (!actions.additions.contains(file_path)) remove_file(file_path, is_deletion);
     }
-  } catch (const std::exception& error) {
-    throw_error(ErrorCode::kInvalidInput, "{}: {}", path.native(), error.what());
+    for (auto& [file_path, file] : actions.additions) {
+      if (const auto entry = files_.find(file_path); entry != files_.end()) {
+        file.provenance = entry->second.provenance;  // The commit only restates the file.
+      } else {
+        const PartitionRemovals& removals = get_removals(file);
+        auto& [may_be_rewritten, removed_paths, source_count] = file.provenance;
+        may_be_rewritten |= !actions.removals.empty() || removed_rewritten_paths_.contains(file_path);
+        removed_paths = removals.paths;
+        if (may_share_rows(file.column_ranges, removals.deleted_ranges)) source_count = removals.deleted_count;
+        if (may_be_rewritten) source_count = removed_paths->size();
+      }
+      files_[file_path] = std::move(file);
+    }
   }
 
+  // Replaces the files. Only those of the commits that were applied before keep a known provenance.
   void apply_checkpoint(std::span<const Path> paths) {
-    is_in_checkpoint_ = true;
-    for (const Path& path : paths) apply_file(path);
-    for (const Path& path : std::exchange(sidecar_paths_, {})) apply_file(path);
-    is_in_checkpoint_ = false;
+    FileActions actions;
+    for (const Path& path : paths) read_file(path, actions);
+    for (const Path& path : std::exchange(actions.sidecar_paths, {})) read_file(path, actions);
+    for (auto& [file_path, file] : actions.additions) {
+      const auto entry = files_.find(file_path);
+      file.provenance = entry != files_.end() ? entry->second.provenance : RowProvenance{.may_be_rewritten = true};
+    }
+    files_ = std::move(actions.additions);
   }
 
   DeltaSnapshot take_snapshot() {
     check_protocol(protocol_);
     check_column_mapping(metadata_);
-    const std::set<std::string> string_columns = list_string_columns(metadata_);
-    for (DeltaFile& file : snapshot_ | std::views::values) {
+    const auto version = std::make_shared<TableVersion>();
+    std::set<std::string> string_columns;
+    for (const json& field : list_schema_fields(metadata_)) {
+      version->column_names.push_back(field.at("name").get<std::string>());
+      if (field.at("type") == "string") string_columns.insert(version->column_names.back());
+    }
+    for (auto& [path, file] : files_) {
+      version->file_paths.insert(path);
       for (PartitionField& field : file.partition_fields) field.is_string = string_columns.contains(field.name);
     }
-    return std::move(snapshot_);
+    return {std::move(files_), version};
   }
 
  private:
+  struct FileActions {
+    std::map<Path, DeltaFile> additions;
+    std::map<Path, bool> removals;  // With their `dataChange`.
+    std::vector<Path> sidecar_paths;
+  };
+
+  void read_file(const Path& path, FileActions& actions) try {
+    read_actions(path, [&](const json& action) {
+      if (const json file = get_member(action, "add"); !file.is_null())
+        actions.additions[resolve_path(table_directory_, file)] = parse_file(file);
+      if (const json file = get_member(action, "remove"); !file.is_null())
+        actions.removals[resolve_path(table_directory_, file)] = is_data_change(file);
+      if (const json file = get_member(action, "sidecar"); !file.is_null())
+        actions.sidecar_paths.push_back(resolve_path(table_directory_ / kDeltaLogName / "_sidecars", file));
+      if (!get_member(action, "protocol").is_null()) protocol_ = action["protocol"];
+      if (!get_member(action, "metaData").is_null()) metadata_ = action["metaData"];
+    });
+  } catch (const std::exception& error) {
+    throw_error(ErrorCode::kInvalidInput, "{}: {}", path.native(), error.what());
+  }
+
+  PartitionRemovals& get_removals(const DeltaFile& file) {
+    return removals_[{std::from_range, file.partition_fields | std::views::transform(&PartitionField::value)}];
+  }
+
+  void remove_file(const Path& path, bool is_deletion) {
+    const auto node = files_.extract(path);
+    if (!node) return;
+    const DeltaFile& file = node.mapped();
+    if (file.provenance.may_be_rewritten) removed_rewritten_paths_.insert(path);
+    auto& [paths, deleted_count, deleted_ranges] = get_removals(file);
+    paths->push_back(path);
+    if (!is_deletion) return;
+    deleted_ranges = deleted_count == 0 ? file.column_ranges : merge_column_ranges(deleted_ranges, file.column_ranges);
+    deleted_count = paths->size();
+  }
+
   static Path resolve_path(const Path& directory, const json& file) {
     const auto& uri = file.at("path").get_ref<const std::string&>();
     const bool is_local_url = uri.starts_with("file:/");
@@ -204,6 +259,9 @@ class LogReplay {
 
   static DeltaFile parse_file(const json& action) {
     DeltaFile file{.has_deletion_vector = !get_member(action, "deletionVector").is_null()};
+    file.provenance.may_be_rewritten = !is_data_change(action);
+    if (const json statistics = get_member(action, "stats"); statistics.is_string())
+      file.column_ranges = parse_column_ranges(statistics.get_ref<const std::string&>());
     if (action.contains("size")) file.size = action["size"].get<uint64_t>();
     const json values = get_member(action, "partitionValues");
     for (const auto& [name, value] : values.items()) {
@@ -214,11 +272,11 @@ class LogReplay {
   }
 
   Path table_directory_;
-  DeltaSnapshot snapshot_;
+  std::map<Path, DeltaFile> files_;
+  std::map<std::vector<std::optional<std::string>>, PartitionRemovals> removals_;  // By partition values.
+  std::set<Path> removed_rewritten_paths_;                                         // A RESTORE can add them again.
   json protocol_;
   json metadata_;
-  std::vector<Path> sidecar_paths_;
-  bool is_in_checkpoint_ = false;  // Its `remove` actions are already applied.
 };
 
 }  // namespace
@@ -227,13 +285,19 @@ DeltaSnapshot read_delta_snapshot(const Path& table_directory) {
   const LogFiles log = list_log_files(table_directory / kDeltaLogName);
   LogReplay replay(table_directory);
   uint64_t version = 0;
-  if (log.commits.size() <= log.last_version && !log.checkpoints.empty()) {
-    replay.apply_checkpoint(log.checkpoints.rbegin()->second);
-    version = log.checkpoints.rbegin()->first + 1;
+  uint64_t first_version = log.last_version + 1;  // Of the commits after the last gap.
+  while (first_version > 0 && log.commits.contains(first_version - 1)) --first_version;
+  if (first_version > 0 && !log.checkpoints.empty()) {
+    // Only a commit shows the provenance of its files, so the oldest checkpoint that covers the gap is used.
+    auto checkpoint = log.checkpoints.lower_bound(first_version - 1);
+    if (checkpoint == log.checkpoints.end()) --checkpoint;
+    for (version = first_version; version <= checkpoint->first; ++version) replay.apply_commit(log.commits.at(version));
+    replay.apply_checkpoint(checkpoint->second);
+    version = checkpoint->first + 1;
   }
   for (; version <= log.last_version; ++version) {
     check_input(log.commits.contains(version), "{} lacks the commit {:020}.json", kDeltaLogName, version);
-    replay.apply_file(log.commits.at(version));
+    replay.apply_commit(log.commits.at(version));
   }
   return replay.take_snapshot();
 }

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "formats/input/delta_statistics.h"
 #include "formats/input/input_files.h"
 
 namespace tercet {
@@ -13,11 +14,15 @@ struct DeltaFile {
   std::optional<uint64_t> size;
   std::vector<PartitionField> partition_fields;
   bool has_deletion_vector = false;
-  bool may_be_rewritten = false;  // Its commit also removed files, or has expired.
+  RowProvenance provenance;
+  ColumnRanges column_ranges;
 };
 
-// The files of a table's latest version, by absolute path or by URL.
-using DeltaSnapshot = std::map<Path, DeltaFile>;
+// A table's latest version.
+struct DeltaSnapshot {
+  std::map<Path, DeltaFile> files;  // By absolute path or by URL.
+  std::shared_ptr<const TableVersion> version;
+};
 
 // `table_directory` is canonical. Throws kInvalidInput, without naming the table, if the log is incomplete or requires
 // more of a reader than to read its files.

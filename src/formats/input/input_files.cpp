@@ -110,6 +110,7 @@ class InputLister {
       add_partition_fields(path.parent_path() / (part != parts.end() ? part->second.partition : ""),
                            file.partition_fields);
     }
+    input_.unverified_directory = tables_.find_unverified_directory();
     return std::move(input_);
   }
 
@@ -157,7 +158,7 @@ class InputLister {
     tables_.add_directory(directory);
     visit_entries(directory, [&](const Path& path, bool is_directory) {
       const std::string name = path.filename();
-      if (name.starts_with('.') || name.starts_with('_')) {
+      if ((name.starts_with('.') || name.starts_with('_')) && !tables_.is_path_logged(path)) {
         if (name == kExportManifestName) manifest_paths.insert(get_absolute_path(path));
       } else if (!is_directory) {
         (is_temporary_file(path) ? input_.temporary_paths : paths).push_back(path);

@@ -16,21 +16,38 @@ struct PartitionField {
   bool is_string = false;            // The table's schema declares so.
 };
 
+// What the log says about the latest version of a table.
+struct TableVersion {
+  std::set<std::string> file_paths;
+  std::vector<std::string> column_names;  // Empty if the log has no schema.
+};
+
+// Where the rows of a table's file may have been before.
+struct RowProvenance {
+  bool may_be_rewritten = false;  // Its commit may have moved them from any other file, or has expired.
+  // The files that the table has removed from this partition, oldest first. The first `source_count` may have had them.
+  std::shared_ptr<const std::vector<std::string>> removed_paths;
+  size_t source_count = 0;
+};
+
 struct InputFile {
   std::string path;
   std::vector<PartitionField> partition_fields;  // Outermost first.
   std::shared_ptr<const Schema> export_schema;   // Set for a part of a Tercet export.
   bool may_be_empty = true;
-  std::optional<uint64_t> size;   // Absent for a pipe.
-  std::string canonical_path;     // Empty unless it is a regular file with a name.
-  std::string table_directory;    // Set if the log of a table format lists the file.
-  bool may_be_rewritten = false;  // Its table format may have moved rows to it from other files.
+  std::optional<uint64_t> size;  // Absent for a pipe.
+  std::string canonical_path;    // Empty unless it is a regular file with a name.
+  // These three are set if the log of a table format lists the file.
+  std::string table_directory;
+  std::shared_ptr<const TableVersion> table_version;
+  RowProvenance provenance;
 };
 
 struct InputFiles {
   std::vector<InputFile> files;
   std::vector<std::string> temporary_paths;  // Skipped, because their names mark them as unfinished.
   std::vector<std::string> obsolete_paths;   // Skipped, because their table's latest version does not have them.
+  std::string unverified_directory;  // The outermost one that may be a table, since the listing of its log is denied.
 };
 
 // Replaces each directory by the files beneath it, in name order and without those that start with '.' or '_'. Throws

@@ -36,14 +36,14 @@ class ObjectSnapshot {
 
   bool is_directory(const std::string& prefix) {
     const std::lock_guard lock(mutex_);
-    if (!has_prefix(prefix)) try_request([&] { load_prefix(prefix, 1); });
+    if (!has_prefix(prefix)) try_load_prefix(prefix, 1);
     return has_prefix(prefix);
   }
 
   std::set<Path> list_entries(const std::string& directory_prefix, const std::string& name_prefix) {
     const std::lock_guard lock(mutex_);
     const std::string prefix = directory_prefix + name_prefix;
-    try_request([&] { load_prefix(prefix, SIZE_MAX); });
+    try_load_prefix(prefix, SIZE_MAX);
     std::set<Path> entries;
     for (auto entry = objects_.lower_bound(prefix); entry != objects_.end() && entry->first.starts_with(prefix);
          ++entry) {
@@ -55,6 +55,11 @@ class ObjectSnapshot {
                   "{}: the key has an empty component; rename the object", url);
     }
     return entries;
+  }
+
+  bool is_listing_denied(const std::string& prefix) {
+    const std::lock_guard lock(mutex_);
+    return denied_prefixes_.contains(prefix);
   }
 
  private:
@@ -75,17 +80,25 @@ class ObjectSnapshot {
     if (objects.size() < max_count) listed_prefixes_.insert(prefix);
   }
 
-  void try_request(const std::function<void()>& send_request) const {
+  void try_load_prefix(const std::string& prefix, size_t max_count) {
+    if (!try_request([&] { load_prefix(prefix, max_count); })) denied_prefixes_.insert(prefix);
+  }
+
+  // Returns false if the request is denied.
+  bool try_request(const std::function<void()>& send_request) const {
     try {
       if (!objects_.empty()) send_request();
+      return true;
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kInvalidInput) throw;
+      return false;
     }
   }
 
   std::mutex mutex_;
   std::map<std::string, ObjectInfo> objects_;  // By URL.
   std::set<std::string, std::less<>> listed_prefixes_;
+  std::set<std::string> denied_prefixes_;
 };
 
 ObjectSnapshot& get_snapshot() {
@@ -117,6 +130,8 @@ std::vector<Path> list_input_directory(const Path& directory, const std::string&
   }
   return {std::from_range, entries};
 }
+
+bool is_input_listing_denied(const Path& directory) { return get_snapshot().is_listing_denied(directory / ""); }
 
 Path get_canonical_input(const Path& path) {
   if (!is_object_url(path)) return std::filesystem::canonical(path);

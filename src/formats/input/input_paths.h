@@ -16,6 +16,8 @@ bool is_input_directory(const Path& path);
 bool is_input_present(const Path& path);
 // Returns the sorted entries whose names start with `name_prefix`; nothing if `directory` cannot be listed.
 std::vector<Path> list_input_directory(const Path& directory, const std::string& name_prefix = "");
+// Returns whether one of the functions above was refused the listing of the objects below `directory`.
+bool is_input_listing_denied(const Path& directory);
 Path get_canonical_input(const Path& path);
 // Is false for a root directory and for a bucket.
 bool has_input_parent(const Path& path);

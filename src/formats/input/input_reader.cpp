@@ -448,6 +448,11 @@ InputReport InputReader::read_blocks(size_t thread_count, const BlockConsumer& c
   if (const auto& paths = state_->input.obsolete_paths; !paths.empty())
     report.notes.insert(format_text("files not read, since _delta_log does not list them as current: {:.1000}",
                                     boost::join(paths, ", ")));
+  if (const std::string& directory = state_->input.unverified_directory; !directory.empty())
+    report.notes.insert(format_text(
+        "the listing of {}/_delta_log/ is denied, so the input is read as plain files; if it is part of a Delta Lake "
+        "table, removed files are read too",
+        directory));
   report.device_names = state_->device_names.take_names();
   report.exporter_names = state_->exporters.take_names();
   return std::move(report);

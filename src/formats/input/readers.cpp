@@ -170,6 +170,15 @@ std::unique_ptr<Table> open_table(const InputFile& file, const InputOptions& opt
   if (const auto rows = file.export_schema ? std::nullopt : extract_table_rows(*table, file, options))
     table = open_embedded_table(*rows);
   for (const PartitionField& field : file.partition_fields) table->add_constant_field(field);
+  if (file.table_version && !file.table_version->column_names.empty()) {
+    for (size_t index = 0; index < table->stored_field_count; ++index) {
+      const auto is_same_name = [&](const std::string& name) {
+        return equals_ignoring_case(name, table->field_names[index]);
+      };
+      if (std::ranges::none_of(file.table_version->column_names, is_same_name))
+        table->undeclared_field_indexes.insert(index);
+    }
+  }
   table->file_name = Path(file.path).filename();
   table->is_export_part = file.export_schema != nullptr;
   return table;

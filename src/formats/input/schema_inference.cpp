@@ -157,7 +157,7 @@ Schema infer_schema(Table& table, const InputOptions& options) {
     if (table.has_field(field_name)) table.select_field(field_name);
   }
   FieldBatch sample = table.read_sample();
-  std::set<size_t> excluded_indexes;
+  std::set<size_t> excluded_indexes = table.undeclared_field_indexes;
   for (const std::string& name : options.dropped_fields) {
     check_input(table.has_field(name), "--drop {} names no field; the fields are {:.1000}", name,
                 boost::join(table.field_names, ", "));

@@ -131,11 +131,12 @@ class Table {
   std::set<std::string, std::less<>> quoted_number_field_names;
   // JSON only, by field index. The field receives each unselected key, at any level, whose normalized path ends so.
   std::map<size_t, std::string> sampling_key_suffixes;
-  std::set<size_t> device_field_indexes;  // In JSON, their NaN is null, and an object or array is an error.
-  std::set<size_t> string_field_indexes;  // The constant fields that are declared as strings.
-  std::set<size_t> exact_field_indexes;   // Those of select_exact_field.
-  std::string file_name;                  // Without directories.
-  std::string zeek_log_name;              // From the #path line, or empty.
+  std::set<size_t> device_field_indexes;      // In JSON, their NaN is null, and an object or array is an error.
+  std::set<size_t> string_field_indexes;      // The constant fields that are declared as strings.
+  std::set<size_t> exact_field_indexes;       // Those of select_exact_field.
+  std::set<size_t> undeclared_field_indexes;  // The stored fields that the schema of a table's log lacks.
+  std::string file_name;                      // Without directories.
+  std::string zeek_log_name;                  // From the #path line, or empty.
   size_t decompressor_size = 0;
   bool has_optional_fields = false;
   bool has_known_fields = false;  // False for an empty JSON array.

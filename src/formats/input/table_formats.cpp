@@ -5,17 +5,26 @@
 
 #include "base/error.h"
 #include "formats/input/input_paths.h"
+#include "formats/input/table.h"
 
 namespace tercet {
 namespace {
 
 constexpr std::string_view kDeltaFormatName = "Delta Lake";
 
+// Credentials that may not list `directory` may still read its objects, of which `known_names` are the usual ones.
+bool has_log_directory(const Path& directory, WordList known_names) {
+  if (is_input_directory(directory)) return true;
+  return is_input_listing_denied(directory) &&
+         std::ranges::any_of(known_names, [&](std::string_view name) { return is_input_present(directory / name); });
+}
+
 // Returns the format of the table whose root is `directory`, or an empty name.
 std::string_view detect_table_format(const Path& directory) {
-  if (is_input_directory(directory / kDeltaLogName)) return kDeltaFormatName;
-  if (is_input_directory(directory / ".hoodie")) return "Hudi";
-  if (is_input_directory(directory / "_spark_metadata")) return "Spark streaming";
+  if (has_log_directory(directory / kDeltaLogName, {"00000000000000000000.json", "_last_checkpoint"}))
+    return kDeltaFormatName;
+  if (has_log_directory(directory / ".hoodie", {"hoodie.properties"})) return "Hudi";
+  if (has_log_directory(directory / "_spark_metadata", {"0"})) return "Spark streaming";
   if (is_input_present(directory / "schema/schema-0")) return "Paimon";
   for (const Path& path : list_input_directory(directory / "metadata")) {
     // v1.metadata.json or 00001-UUID.metadata.json, either with an optional .gz.
@@ -88,6 +97,23 @@ void TableResolver::add_directory(const Path& directory) {
   }
 }
 
+bool TableResolver::is_path_logged(const Path& path) {
+  if (added_directories_.empty()) return false;
+  const Path entry_path = get_canonical_input(path.parent_path()) / path.filename();
+  LoggedTable* table = find_table(entry_path.parent_path());
+  if (table == nullptr) return false;
+  const auto& files = load_snapshot(*table).files;
+  const auto file = files.lower_bound(entry_path);
+  return file != files.end() && std::ranges::mismatch(entry_path, file->first).in1 == entry_path.end();
+}
+
+std::string TableResolver::find_unverified_directory() const {
+  for (const auto& [directory, table] : tables_) {
+    if (table == nullptr && is_input_listing_denied(directory / kDeltaLogName)) return directory;
+  }
+  return {};
+}
+
 bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
   // A table's file can be a link to elsewhere, and a link elsewhere can lead to a table's file.
   const Path named_path = get_absolute_location(file.path);
@@ -102,8 +128,8 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
       continue;
     }
     const DeltaSnapshot& snapshot = load_snapshot(*table);
-    const auto entry = snapshot.find(path);
-    if (entry == snapshot.end()) {
+    const auto entry = snapshot.files.find(path);
+    if (entry == snapshot.files.end()) {
       check_input(is_directory_entry && path == entry_path,
                   "{}: {} does not list this file as current, so its rows may be deleted or replaced; ingest the Delta "
                   "Lake table's directory, {}",
@@ -117,7 +143,8 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
       refuse_table(*table, format_text("{} has {} bytes, but size={} in the log", file.path, size, *logged_file.size));
     file.partition_fields = logged_file.partition_fields;
     file.table_directory = table->directory;
-    file.may_be_rewritten = logged_file.may_be_rewritten;
+    file.table_version = snapshot.version;
+    file.provenance = logged_file.provenance;
     resolved_paths_.insert(path);
     break;
   }
@@ -125,7 +152,7 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
 }
 
 void TableResolver::check_table_complete(LoggedTable& table, const std::set<Path>& directories) const {
-  for (const auto& [path, file] : load_snapshot(table)) {
+  for (const auto& [path, file] : load_snapshot(table).files) {
     if (resolved_paths_.contains(path)) continue;
     // A shallow clone has files outside its directory.
     bool is_required = directories.contains(table.directory);

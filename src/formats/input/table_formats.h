@@ -14,12 +14,16 @@ class TableResolver {
  public:
   // Notes a directory whose files are all part of the input.
   void add_directory(const Path& directory);
+  // Returns whether a table's log lists `path`, an entry of an added directory, or a file beneath it.
+  bool is_path_logged(const Path& path);
   // Adds to `file` what its table's log says about it. Returns false if it is in an added directory of a table, but not
   // in the table's latest version. Throws for such a file that is named by itself or through a link.
   bool resolve_file(InputFile& file, bool is_directory_entry);
   // Requires that resolve_file has seen every file that the logs place in the added directories. Passes the directory
   // and error of each table that fails to `handle_error`.
   void check_completeness(const std::function<void(const Path&, const Error&)>& handle_error) const;
+  // See InputFiles::unverified_directory.
+  std::string find_unverified_directory() const;
 
  private:
   struct LoggedTable {

@@ -1,0 +1,59 @@
+#include "cli/files/table_sources.h"
+
+#include "cli/files/retractions.h"
+#include "cli/files/version_history.h"
+
+namespace tercet {
+namespace {
+
+// Returns the index of the first of `paths`, in the partition of `file`, whose records the dataset has, or their count.
+size_t find_first_stored_path(std::span<const std::string> paths, const TrackedFile& file, RegistryView& registry) {
+  size_t index = 0;
+  for (const auto chunk : paths | std::views::chunk(kMaxRegistryRequestSize)) {
+    std::vector<TrackedFile> sources;
+    for (const std::string& path : chunk) sources.push_back(file.make_sibling(path));
+    fetch_versions(sources, registry, /*includes_history=*/false);
+    std::vector<FileVersion> versions;
+    for (const TrackedFile& source : sources) {
+      if (const RegistryMatch* match = find_path_version(source, registry)) versions.push_back(match->version.value());
+    }
+    fetch_retractions(versions, registry);
+    for (const TrackedFile& source : sources) {
+      const RegistryMatch* match = find_path_version(source, registry);
+      if (may_have_live_records(match) && !is_retracted(match->version.value(), registry)) return index;
+      ++index;
+    }
+  }
+  return index;
+}
+
+}  // namespace
+
+std::set<const TrackedFile*> find_files_with_stored_sources(std::span<const TrackedFile> files,
+                                                            RegistryView& registry) {
+  std::set<const TrackedFile*> matching_files;
+  if (registry.get_position().created_sequence == 0) return matching_files;
+  std::map<const std::vector<std::string>*, size_t> first_stored_indexes;  // By `removed_paths`.
+  for (const TrackedFile& file : files) {
+    const RowProvenance& provenance = file.input.provenance;
+    if (provenance.source_count == 0) continue;
+    const auto [entry, is_new] = first_stored_indexes.try_emplace(provenance.removed_paths.get());
+    if (is_new) entry->second = find_first_stored_path(*provenance.removed_paths, file, registry);
+    if (entry->second < provenance.source_count) matching_files.insert(&file);
+  }
+  return matching_files;
+}
+
+bool may_have_unknown_sources(const TrackedFile& file, const RegistryView& registry) {
+  return file.input.provenance.may_be_rewritten && registry.get_position().created_sequence != 0;
+}
+
+void refuse_moved_rows(const TrackedFile& file) {
+  throw_error(ErrorCode::kInvalidInput,
+              "cannot verify which records of {} are stored, since its Delta Lake table may have moved them from other "
+              "files; ingest the table into a new dataset, or if none of them is stored, ingest them with a new "
+              "--batch-id and without --skip-stored",
+              file.input.path);
+}
+
+}  // namespace tercet

@@ -1,0 +1,179 @@
+"""The history of a Delta Lake table never makes an ingest store a row twice, and appended files are stored."""
+
+import json
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from test_ingest_skip_stored import Spool
+from test_ingest_table_formats import read_records, write_log_file, write_values
+
+MODES = pytest.mark.parametrize("options", [[], ["--skip-stored"]], ids=["plain", "skip_stored"])
+REFUSAL = "may have moved them from other files"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster()
+
+
+class DeltaTable(Spool):
+    def __init__(self, cluster):
+        super().__init__(cluster)
+        self.version = -1
+        self.additions = {}
+
+    def write_commit(self, added=None, removed=(), is_data_change=True, **fields):
+        """`added` maps each file's name to its values. `fields` are further fields of its action."""
+        actions = [{"remove": {"path": name, "dataChange": is_data_change}} for name in removed]
+        for name in removed:
+            del self.additions[name]
+        for name, values in (added or {}).items():
+            if not (self.directory / name).exists():
+                write_values(self.directory / name, values)
+            self.additions[name] = {"add": {"path": name, "dataChange": is_data_change} | fields}
+            actions.append(self.additions[name])
+        self.version += 1
+        write_log_file(self.directory, f"{self.version:020}.json", actions)
+
+    def write_checkpoint(self):
+        write_log_file(self.directory, f"{self.version:020}.checkpoint.parquet", list(self.additions.values()))
+
+    def expire_commits(self, end_version):
+        for version in range(end_version):
+            (self.directory / f"_delta_log/{version:020}.json").unlink()
+
+
+@pytest.fixture
+def table(cluster):
+    return DeltaTable(cluster)
+
+
+def format_statistics(minimum, maximum, null_count=0):
+    return json.dumps({"minValues": {"n": minimum}, "maxValues": {"n": maximum}, "nullCount": {"n": null_count}})
+
+
+@pytest.mark.parametrize("is_deletion_expired", [False, True])
+def test_a_reloaded_file_is_skipped(table, is_deletion_expired):
+    table.write_commit({"a": [1, 2], "b": [3, 4]})
+    table.store_new()
+    table.write_commit(removed=["b"])
+    if is_deletion_expired:
+        table.write_checkpoint()
+        table.expire_commits(2)
+    table.write_commit({"c": [3, 4]})
+    assert table.store_new() == (0, 2)
+    assert table.read_values() == [1, 2, 3, 4]
+
+
+@MODES
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_rows_that_are_reloaded_in_other_files_are_refused(table, options, is_compacted):
+    table.write_commit({"a": [1, 2], "b": [3, 4]})
+    table.run_ingest(*options)
+    if is_compacted:
+        table.write_commit({"c": [1, 2, 3, 4]}, ["a", "b"], is_data_change=False)
+    table.write_commit(removed=list(table.additions))
+    table.write_commit({"d": [4, 1, 5]})
+    assert REFUSAL in table.get_error(*options)
+    assert table.read_values() == [1, 2, 3, 4]
+
+
+@MODES
+@pytest.mark.parametrize("later_commit", ["none", "restatement", "restore"])
+def test_a_compacted_file_is_refused(table, options, later_commit):
+    table.write_commit({"a": [1, 3], "b": [2, 4]})
+    table.run_ingest(*options)
+    table.write_commit({"c": [4, 3, 2, 1]}, ["a", "b"], is_data_change=False)
+    if later_commit == "restore":
+        table.write_commit(removed=["c"])
+    if later_commit != "none":
+        table.write_commit({"c": [4, 3, 2, 1]}, is_data_change=later_commit == "restore")
+    assert REFUSAL in table.get_error(*options)
+    assert table.read_values() == [1, 2, 3, 4]
+
+
+def test_a_compacted_table_can_replace_or_retract_its_batch(table):
+    table.write_commit({"a": [1, 3], "b": [2, 4]})
+    batch_id = table.run_ingest()["batch_id"]
+    table.write_commit({"c": [4, 3, 2, 1, 5]}, ["a", "b"])
+    table.run_ingest("--replace", batch_id)
+    assert table.read_values() == [1, 2, 3, 4, 5]
+    assert table.run_ingest("--retract")["record_count"] == 5
+
+
+def test_a_restated_file_is_still_an_appended_one(table):
+    table.write_commit({"a": [1]})
+    table.store_new()
+    table.write_commit({"b": [2]})
+    table.write_commit({"a": [1], "b": [2]}, is_data_change=False)
+    assert table.store_new() == (1, 1)
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_the_deletion_of_rows_that_the_dataset_lacks_stops_no_ingest(table, is_undone):
+    table.write_commit({"a": [1]})
+    table.store_new()
+    table.write_commit({"b": [2, 3]})
+    if is_undone:
+        table.cluster.run_command("dataset", "undo", table.dataset, table.run_ingest("--skip-stored")["batch_id"])
+    table.write_commit(removed=["b"])
+    table.write_commit({"c": [3, 4]})
+    table.store_new()
+    assert table.read_values() == [1, 3, 4]
+
+
+TIMES = [f"2026-01-0{day}T00:00:00.000Z" for day in range(1, 5)]
+FIELDS_AROUND_DELETION = {
+    "other_partition": ({"partitionValues": {"day": "1"}}, {"partitionValues": {"day": "2"}}, True),
+    "same_partition": ({"partitionValues": {"day": "1"}}, {"partitionValues": {"day": "1"}}, False),
+    "disjoint_numbers": ({"stats": format_statistics(1, 2)}, {"stats": format_statistics(3, 4)}, True),
+    "disjoint_times": ({"stats": format_statistics(*TIMES[:2])}, {"stats": format_statistics(*TIMES[2:])}, True),
+    "shared_bound": ({"stats": format_statistics(1, 3)}, {"stats": format_statistics(3, 4)}, False),
+    "nulls": ({"stats": format_statistics(1, 2, 1)}, {"stats": format_statistics(3, 4, 1)}, False),
+}
+
+
+@pytest.mark.parametrize("case", FIELDS_AROUND_DELETION)
+def test_a_file_that_cannot_have_deleted_rows_is_stored(table, case):
+    deleted_fields, added_fields, is_stored = FIELDS_AROUND_DELETION[case]
+    table.write_commit({"a": [1, 2]}, **deleted_fields)
+    table.store_new()
+    table.write_commit(removed=["a"])
+    table.write_commit({"b": [3, 4]}, **added_fields)
+    if is_stored:
+        assert table.store_new() == (2, 0)
+    else:
+        assert REFUSAL in table.get_error("--skip-stored")
+
+
+@pytest.mark.parametrize("expired_count", [1, 2])
+@pytest.mark.parametrize("has_first_checkpoint", [False, True])
+def test_files_that_are_appended_before_a_checkpoint_are_stored(table, has_first_checkpoint, expired_count):
+    table.write_commit({"a": [1]})
+    table.write_commit({"b": [2]})
+    if has_first_checkpoint:
+        table.write_checkpoint()
+    table.store_new()
+    table.write_commit({"c": [3]})
+    table.write_checkpoint()
+    table.expire_commits(expired_count)
+    table.store_new()
+    assert table.read_values() == [1, 2, 3]
+
+
+def test_a_column_that_the_schema_lacks_is_not_inferred(table):
+    pq.write_table(pa.table({"n": [1], "_change_type": pa.nulls(1, pa.string())}), table.directory / "a")
+    schema = {"fields": [{"name": "N", "type": "long"}]}
+    actions = [{"metaData": {"schemaString": json.dumps(schema)}}, {"add": {"path": "a"}}]
+    write_log_file(table.directory, f"{0:020}.json", actions)
+    for options in ([], ["--drop", "_change_type"]):
+        assert read_records(table.cluster, table.directory, *options) == [{"n": 1, "sign": 1}]
+
+
+def test_hidden_names_are_read_only_if_the_log_lists_them(table):
+    table.write_commit({"_site=a/_day=1/0.parquet": [1], "_site=b/_day=1/_1.parquet": [2]})
+    for name in ("_change_data/0.parquet", "_site=a/_day=1/.0.parquet.crc", "_site/0.parquet"):
+        write_values(table.directory / name, [3])
+    for directory, expected in [(table.directory, [1, 2]), (table.directory / "_site=b", [2])]:
+        assert [record["n"] for record in read_records(table.cluster, directory)] == expected
