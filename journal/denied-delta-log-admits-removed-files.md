@@ -15,4 +15,4 @@ so the latest version is unknown.
 
 **Cost.** Up to four HEAD requests for each parent directory whose listing is denied.
 
-**Test.** `test_a_denied_listing_of_a_delta_log_admits_no_removed_file` in `tests/test_open_client_finds.py`.
+**Test.** `test_a_log_is_detected_without_its_listing` in `tests/test_ingest_denied_logs.py`.

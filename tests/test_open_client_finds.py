@@ -1,12 +1,8 @@
 """Open bugs of the clients. Each test fails on its last assertion. A refusal satisfies the tests of wrong values."""
 
 import contextlib
-import http.client
-import http.server
 import json
 import re
-import threading
-import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from support.cluster import TERCET_PROGRAM, is_sanitized_build, wait_until
+from support.listing_proxy import run_listing_proxy
 from support.minio import Minio, set_aws_environment
 from tercet import Client, TercetError
 
@@ -35,41 +32,6 @@ def minio(tmp_path, monkeypatch):
     finally:
         minio.kill_server()
         minio.reservation.close()
-
-
-@contextlib.contextmanager
-def run_listing_proxy(address, choose_response):
-    """Yield an endpoint that answers a listing with the status and body of `choose_response(query)`, unless None."""
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def forward_request(self):
-            query = dict(urllib.parse.parse_qsl(urllib.parse.urlsplit(self.path).query))
-            if "list-type" in query and (replacement := choose_response(query)):
-                (status, content), headers = replacement, {}
-            else:
-                with contextlib.closing(http.client.HTTPConnection(address)) as connection:
-                    connection.request(self.command, self.path, headers=dict(self.headers))
-                    response = connection.getresponse()
-                    status, headers, content = response.status, dict(response.getheaders()), response.read()
-            self.send_response_only(status)
-            headers.pop("Transfer-Encoding", None)
-            for name, value in ({"Content-Length": len(content)} | headers).items():
-                self.send_header(name, value)
-            self.end_headers()
-            self.wfile.write(b"" if self.command == "HEAD" else content)
-
-    for method in ["GET", "HEAD"]:
-        setattr(Handler, f"do_{method}", Handler.forward_request)
-
-    class Server(http.server.ThreadingHTTPServer):
-        request_queue_size = 128
-
-    with Server(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}"
-        finally:
-            server.shutdown()
 
 
 def measure_peak_kibibytes(process):
@@ -97,25 +59,6 @@ def try_ingest_column(client, ingest, dataset, source, column, **options):
         return None
     report = client.run_query({"kind": "sort", "dataset": dataset, "key": [column]})
     return [row[column] for row in report["result"]["rows"]]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a denied listing of _delta_log counts as an empty one")
-def test_a_denied_listing_of_a_delta_log_admits_no_removed_file(client, minio, monkeypatch):
-    url = f"s3://{BUCKET}/table"
-    minio.write_object(f"{url}/site=a/removed.json", b'{"number": 1}\n')
-    minio.write_object(f"{url}/site=a/current.json", b'{"number": 2}\n')
-    actions = [{"protocol": {"minReaderVersion": 1}}, {"add": {"path": "site=a/current.json"}}]
-    minio.write_object(f"{url}/_delta_log/{0:020}.json", "\n".join(map(json.dumps, actions)).encode())
-
-    def apply_prefix_condition(query):
-        is_allowed = query.get("prefix", "").startswith("table/site=a/")
-        return None if is_allowed else (403, b"<Error><Code>AccessDenied</Code></Error>")
-
-    with run_listing_proxy(minio.address, apply_prefix_condition) as endpoint:
-        monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
-        # Unlike the cluster's commands, the client inherits the current environment, which has the endpoint.
-        numbers = try_ingest_column(client, client.ingest_files, "delta", f"{url}/site=a", "number")
-    assert numbers in (None, [2])
 
 
 @pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer adds memory")
