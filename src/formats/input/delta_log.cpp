@@ -196,7 +196,7 @@ class LogReplay {
   DeltaSnapshot take_snapshot() {
     check_protocol(protocol_);
     check_column_mapping(metadata_);
-    const auto version = std::make_shared<TableVersion>();
+    const auto version = std::make_shared<LoggedTableVersion>();
     std::set<std::string> string_columns;
     for (const json& field : list_schema_fields(metadata_)) {
       version->column_names.push_back(field.at("name").get<std::string>());

@@ -21,7 +21,7 @@ struct DeltaFile {
 // A table's latest version.
 struct DeltaSnapshot {
   std::map<Path, DeltaFile> files;  // By absolute path or by URL.
-  std::shared_ptr<const TableVersion> version;
+  std::shared_ptr<const LoggedTableVersion> version;
 };
 
 // `table_directory` is canonical. Throws kInvalidInput, without naming the table, if the log is incomplete or requires

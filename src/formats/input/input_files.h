@@ -17,7 +17,7 @@ struct PartitionField {
 };
 
 // What the log says about the latest version of a table.
-struct TableVersion {
+struct LoggedTableVersion {
   std::set<std::string> file_paths;
   std::vector<std::string> column_names;  // Empty if the log has no schema.
 };
@@ -39,7 +39,7 @@ struct InputFile {
   std::string canonical_path;    // Empty unless it is a regular file with a name.
   // These three are set if the log of a table format lists the file.
   std::string table_directory;
-  std::shared_ptr<const TableVersion> table_version;
+  std::shared_ptr<const LoggedTableVersion> table_version;
   RowProvenance provenance;
 };
 
