@@ -9,7 +9,7 @@ from support.cluster import Cluster
 from support.deployment import Deployment
 from support.minio import set_aws_environment
 
-pytest_plugins = ["support.scheduling"]
+pytest_plugins = ["support.open_bugs", "support.scheduling"]
 module_clusters = []  # Those that the current module's tests share.
 
 

@@ -1,0 +1,112 @@
+"""Open bugs of rollbacks, recoveries, upgrades and sudden failures."""
+
+import time
+
+import pytest
+from faults.network import IsolatedCluster, format_set, has_network_namespaces
+from support.commands import ingest_values, try_command, try_finish_command
+from support.open_bugs import mark_open_bug, raise_as_bug
+from support.storage import configure_storage, count_copies, ingest_rows, kill_workers, list_segment_files, start_ingest
+from test_catalog_recovery import CONTROL_PLANE, list_worker_ids, start_processes
+from test_rollback_witnesses import TABLES, start_loaded_cluster
+from test_rolling_upgrade import NEW, restart_processes
+from test_witness_quorum import kill_simultaneously, restore_snapshots, take_snapshots
+
+SUM_JOB = {"name": "sum", "kind": "totals", "dataset": "t", "sum": ["value"]}
+
+
+@mark_open_bug("the started disks equal those of a plain restart")
+def test_snapshots_of_all_machines_but_a_dead_one_are_not_served(start_cluster):
+    """See journal/rollback-evidence.md. test_witness_quorum.py requires service from the same state."""
+    cluster = start_loaded_cluster(start_cluster, 9)
+    process_ids = CONTROL_PLANE + list_worker_ids(range(1, 9))
+    snapshots = take_snapshots(cluster, process_ids)
+    ingest_rows(cluster, "t", TABLES[1])
+    restore_snapshots(cluster, snapshots)
+    start_processes(cluster, process_ids)
+    description = cluster.run_json("dataset", "describe", "t", expected_status=None)
+    with raise_as_bug():
+        assert description.get("record_count") != len(TABLES[0])
+
+
+@mark_open_bug("the workers witness only the catalog's position")
+def test_an_etcd_without_the_latest_results_is_not_served(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    snapshots = take_snapshots(cluster, ["metadata-0"])
+    cluster.run_command("run", cluster.write_json({"jobs": [SUM_JOB]}), "--run-id", "night")
+    restore_snapshots(cluster, snapshots)
+    try_command(cluster, "cluster", "up")
+    report = cluster.run_json("batch", "show", "night", expected_status=None)
+    with raise_as_bug():
+        assert report.get("error", {}).get("code") != "not_found"
+
+
+@mark_open_bug("batches and their results are only in etcd")
+def test_a_recovery_keeps_the_results(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    cluster.run_command("run", cluster.write_json({"jobs": [SUM_JOB]}), "--run-id", "night")
+    cluster.stop_cluster()
+    cluster.replace_data_directory("metadata-0")
+    cluster.run_command("cluster", "recover")
+    result = try_command(cluster, "batch", "show", "night")
+    with raise_as_bug():
+        assert result.returncode == 0, result.stderr
+
+
+@mark_open_bug("the number of witnesses can be lowered only with as many witnesses")
+def test_two_of_nine_machines_take_ingests_after_a_sudden_failure(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 9)
+    kill_simultaneously(cluster, list_worker_ids(range(2, 9)))
+    result = try_finish_command(start_ingest(cluster, "t", TABLES[1]), 25)
+    with raise_as_bug():
+        assert result.returncode == 0, result.stdout + result.stderr
+
+
+@mark_open_bug("the wait for a replica on the leader's version has no timeout")
+def test_a_job_ends_while_only_the_leader_is_upgraded(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    restart_processes(cluster, ["coordinator-0"], NEW)
+    process = cluster.start_command("run", cluster.write_json({"stall_timeout_seconds": 2, "jobs": [SUM_JOB]}))
+    result = try_finish_command(process, 15)
+    with raise_as_bug():
+        assert result.returncode >= 0, result.stderr
+
+
+@mark_open_bug("a leader adds to the duration of an outage only after its first 5 s", is_strict=False)
+def test_very_short_leader_terms_do_not_postpone_a_repair(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 4)
+    configure_storage(cluster, repair_grace_seconds=8)
+    worker_ids = cluster.list_process_ids("worker")
+    failed_id = next(worker_id for worker_id in worker_ids if list_segment_files(cluster, worker_id))
+    worker_ids.remove(failed_id)
+    kill_workers(cluster, [failed_id])
+    for _ in range(8):
+        time.sleep(2.5)
+        cluster.kill_process("coordinator-0")
+        cluster.start_process("coordinator-0")
+        cluster.wait_for_leader()
+    copy_counts = list(count_copies(cluster, worker_ids).values())
+    with raise_as_bug():
+        assert copy_counts == [3]
+
+
+@pytest.mark.skipif(not has_network_namespaces(), reason="needs network namespaces and nftables")
+@mark_open_bug("the leader relays only the parts of a running job")
+def test_a_stored_output_is_exported_while_its_client_reaches_no_worker(tmp_path):
+    cluster = IsolatedCluster(tmp_path)
+    try:
+        cluster.start_cluster(2, "64MiB", 1, "--coordinators", 1)
+        ingest_values(cluster, "t", range(1000))
+        cluster.run_command("sort", "t", "--key", "value", "--run-id", "night")
+        hosts = {process["id"]: process["address"].rpartition(":")[0] for process in cluster.list_processes()}
+        condition = (
+            f"ip saddr != {format_set(hosts.values())} ip daddr {format_set([hosts['worker-0'], hosts['worker-1']])}"
+        )
+        cluster.run_nft(
+            f"table ip hosts {{ chain input {{ type filter hook input priority 0; {condition} reject; }}; }}\n"
+        )
+        result = try_finish_command(cluster.start_command("export", "night.0", "--output", tmp_path / "output"), 20)
+    finally:
+        cluster.close_cluster()
+    with raise_as_bug():
+        assert result.returncode == 0, result.stderr

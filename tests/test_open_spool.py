@@ -1,0 +1,117 @@
+"""Open bugs of the file registry: rows that are stored twice, or not at all."""
+
+import random
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import test_ingest_checksum
+from support.commands import read_csv_rows, try_command, write_text
+from support.open_bugs import mark_open_bug, raise_as_bug
+from test_ingest_checksum import SEED, absorb_words
+from test_ingest_skip_stored import Spool
+
+upgraded_cluster = test_ingest_checksum.upgraded_cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(2)
+
+
+@pytest.fixture
+def spool(cluster):
+    return Spool(cluster)
+
+
+def try_ingest(spool, *options, path=None):
+    """Return whether the ingest of `path`, by default the directory, has succeeded."""
+    return try_command(spool.cluster, "ingest", spool.dataset, path or spool.directory, *options).returncode == 0
+
+
+def check_values(spool, expected_values):
+    values = spool.read_values()
+    with raise_as_bug():
+        assert values == sorted(expected_values)
+
+
+@mark_open_bug("only 14 records of a file are remembered")
+def test_an_edited_file_with_few_unchanged_rows_is_not_stored_again(spool):
+    for index in range(30):  # About a quarter of such edits are missed.
+        values = range(10_000 * index, 10_000 * index + 1000)
+        path = spool.write_file(f"{index}.csv", values)
+        assert try_ingest(spool, "--skip-stored", path=path)
+        kept_values = set(random.Random(index).sample(values, 100))
+        spool.write_file(path.name, [value if value in kept_values else value + 5000 for value in values])
+        if try_ingest(spool, "--skip-stored", path=path):
+            break
+    values = spool.read_values()
+    with raise_as_bug():
+        assert len(values) == len(set(values))
+
+
+@mark_open_bug("the files equal two whose records happen to be equal")
+def test_a_file_that_overlaps_a_stored_one_stores_no_row_twice(spool):
+    spool.write_file("a.csv", range(1000))
+    spool.store_new()
+    spool.write_file("b.csv", range(500, 1500))
+    check_values(spool, range(1500 if try_ingest(spool, "--skip-stored") else 1000))
+
+
+@mark_open_bug("the file equals a copy, or a rotated version, of the stored one")
+@pytest.mark.parametrize("first_file", ["undone", "equal", "deleted_start"])
+def test_skip_stored_omits_no_record_of_a_new_file(cluster, spool, first_file):
+    monday, tuesday = [1, 2, 3], [1, 2, 3, 4, 5] if first_file == "deleted_start" else [1, 2, 3]
+    path = spool.write_file("monday.csv", monday)
+    receipt = spool.run_ingest("--skip-stored")
+    if first_file != "equal":
+        path.unlink()
+    if first_file == "undone":
+        cluster.run_command("dataset", "undo", spool.dataset, receipt["batch_id"])
+        monday = []
+    spool.write_file("tuesday.csv", tuesday)
+    if try_ingest(spool, "--skip-stored"):
+        check_values(spool, monday + tuesday)
+
+
+@mark_open_bug("a retraction is attributed to files by a sample of its records", is_strict=False)
+def test_a_file_that_a_much_larger_retraction_has_cancelled_is_not_shortened(cluster, spool):
+    spool.write_file("a.csv", [1, 2])
+    spool.store_new()
+    values = [*range(100, 50_000), 1, 2, *range(50_000, 100_000)]
+    assert try_ingest(spool, "--retract", path=write_text(cluster, "n\n" + "".join(f"{value}\n" for value in values)))
+    spool.write_file("a.csv", [1, 2, 3])
+    if try_ingest(spool, "--skip-stored"):
+        rows = read_csv_rows(cluster, "totals", spool.dataset, "--where", "n < 100", "--sum", "n")
+        with raise_as_bug():
+            assert rows == [{"count": "3", "sum_n": "6"}]
+
+
+def read_first_links(cluster):
+    table = pq.read_table(cluster.directory / "links-0.parquet")
+    return table.to_pylist(), table.schema
+
+
+@mark_open_bug("release 0.3.1 remembered no records of a file")
+@pytest.mark.parametrize("upgraded_cluster", ["0.3.1"], indirect=True)
+def test_an_edited_file_of_an_earlier_release_is_not_stored_again(upgraded_cluster):
+    rows, schema = read_first_links(upgraded_cluster)
+    rows[0]["src_device"] ^= 1
+    path = upgraded_cluster.directory / "links-0.parquet"
+    pq.write_table(pa.Table.from_pylist(rows, schema), path)
+    receipt = upgraded_cluster.run_json("ingest", "links", path, "--skip-stored", expected_status=None)
+    with raise_as_bug():
+        assert receipt.get("record_count", 0) <= 1
+
+
+@mark_open_bug("the index has the same entry for a true repeat")
+@pytest.mark.parametrize("upgraded_cluster", ["0.3.1"], indirect=True)
+def test_a_constructed_file_is_no_repeat_of_an_ingest_without_a_keyed_checksum(upgraded_cluster):
+    rows, schema = read_first_links(upgraded_cluster)
+    source = rows[0]["src_device"]
+    rows[0]["src_device"] ^= 1
+    rows[0]["dst_device"] ^= absorb_words(source, SEED, SEED) ^ absorb_words(source ^ 1, SEED, SEED)
+    path = upgraded_cluster.write_table(pa.Table.from_pylist(rows, schema))
+    receipt = upgraded_cluster.run_json("ingest", "links", path, "--batch-id", "links-0", expected_status=None)
+    with raise_as_bug():
+        assert not receipt.get("duplicate")
