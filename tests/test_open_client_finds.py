@@ -61,6 +61,25 @@ def try_ingest_column(client, ingest, dataset, source, column, **options):
     return [row[column] for row in report["result"]["rows"]]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no response shows that the table has a log")
+def test_an_inaccessible_delta_log_admits_no_removed_file(client, minio, monkeypatch):
+    url = f"s3://{BUCKET}/table"
+    minio.write_object(f"{url}/site=a/removed.json", b'{"number": 1}\n')
+    minio.write_object(f"{url}/site=a/current.json", b'{"number": 2}\n')
+    # The proxy denies only listings, so the log has neither of the objects that are requested by name.
+    minio.write_object(f"{url}/_delta_log/{1:020}.checkpoint.0.json", b'{"add": {"path": "site=a/current.json"}}')
+
+    def apply_prefix_condition(query):
+        is_allowed = query.get("prefix", "").startswith("table/site=a/")
+        return None if is_allowed else (403, b"<Error><Code>AccessDenied</Code></Error>")
+
+    with run_listing_proxy(minio.address, apply_prefix_condition) as endpoint:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
+        # Unlike the cluster's commands, the client inherits the current environment, which has the endpoint.
+        numbers = try_ingest_column(client, client.ingest_files, "delta", f"{url}/site=a", "number")
+    assert numbers in (None, [2])
+
+
 @pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer adds memory")
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="overlapping merges each exceed a task's 22 MiB")
 def test_merges_in_a_bucket_keep_the_client_under_512_mib(minio, start_cluster):

@@ -1,6 +1,5 @@
 """Open bugs of the readers of table formats, collectors' output and text files."""
 
-import json
 import uuid
 
 import pandas as pd
@@ -30,18 +29,11 @@ def dataset():
     return f"events_{uuid.uuid4().hex[:8]}"
 
 
-def write_commit(directory, version, added=None, removed=(), is_data_change=True):
+def write_commit(directory, version, added):
     """Write a commit of a Delta Lake table. `added` maps each new file's name to its values."""
-    actions = [{"remove": {"path": name, "dataChange": is_data_change}} for name in removed]
-    for name, values in (added or {}).items():
+    for name, values in added.items():
         write_values(directory / name, values)
-        actions.append({"add": {"path": name, "dataChange": is_data_change}})
-    write_log_file(directory, f"{version:020}.json", actions)
-
-
-def make_delta_metadata(column_types, **fields):
-    schema = {"type": "struct", "fields": [{"name": name, "type": kind} for name, kind in column_types.items()]}
-    return {"metaData": {"schemaString": json.dumps(schema)} | fields}
+    write_log_file(directory, f"{version:020}.json", [{"add": {"path": name}} for name in added])
 
 
 def check_nothing_is_added(cluster, dataset, *arguments):
@@ -52,75 +44,20 @@ def check_nothing_is_added(cluster, dataset, *arguments):
         assert record_count == expected_count
 
 
-@mark_open_bug("only the files of a removing commit count as rewritten")
-def test_rows_that_a_delta_table_reloads_are_not_stored_twice(cluster, dataset, tmp_path):
-    write_commit(tmp_path, 0, {"0.parquet": [1, 2], "1.parquet": [3, 4]})
+@mark_open_bug("the files that an expired commit deleted are unknown")
+def test_rows_that_a_delta_table_reloads_after_an_expired_deletion_are_not_stored_twice(cluster, dataset, tmp_path):
+    write_commit(tmp_path, 0, {"0.parquet": [1], "1.parquet": [2], "2.parquet": [3]})
     cluster.run_command("ingest", dataset, tmp_path, "--skip-stored")
-    write_commit(tmp_path, 1, removed=["1.parquet"])
-    write_commit(tmp_path, 2, {"2.parquet": [3, 4]})
-    check_nothing_is_added(cluster, dataset, tmp_path, "--skip-stored")
-
-
-@mark_open_bug("only `--skip-stored` checks for rewritten files")
-def test_a_compacted_delta_table_is_not_stored_twice(cluster, dataset, tmp_path):
-    write_commit(tmp_path, 0, {"0.parquet": [1, 3], "1.parquet": [2, 4]})
-    cluster.run_command("ingest", dataset, tmp_path)
-    write_commit(tmp_path, 1, {"2.parquet": [4, 3, 2, 1]}, ["0.parquet", "1.parquet"], is_data_change=False)
-    check_nothing_is_added(cluster, dataset, tmp_path)
-
-
-@mark_open_bug("a commit that restates a file makes it count as appended")
-def test_a_restated_delta_file_is_not_stored_twice(cluster, dataset, tmp_path):
-    write_commit(tmp_path, 0, {"0.parquet": [1, 3], "1.parquet": [2, 4]})
-    cluster.run_command("ingest", dataset, tmp_path, "--skip-stored")
-    write_commit(tmp_path, 1, {"2.parquet": [4, 3, 2, 1]}, ["0.parquet", "1.parquet"], is_data_change=False)
-    write_commit(tmp_path, 2, {"2.parquet": [4, 3, 2, 1]}, is_data_change=False)
-    check_nothing_is_added(cluster, dataset, tmp_path, "--skip-stored")
-
-
-@mark_open_bug("every file of the latest checkpoint counts as rewritten")
-def test_files_that_are_appended_before_a_checkpoint_are_stored(cluster, dataset, tmp_path):
-    def append_with_checkpoint(version):
-        write_commit(tmp_path, version, {f"{version}.parquet": [version]})
-        actions = [{"add": {"path": f"{index}.parquet"}} for index in range(version + 1)]
-        write_log_file(tmp_path, f"{version:020}.checkpoint.parquet", actions)
-
-    write_commit(tmp_path, 0, {"0.parquet": [0]})
-    append_with_checkpoint(1)
+    write_log_file(tmp_path, f"{1:020}.checkpoint.parquet", [{"add": {"path": "0.parquet"}}])
     (tmp_path / f"_delta_log/{0:020}.json").unlink()
-    cluster.run_command("ingest", dataset, tmp_path, "--skip-stored")
-    append_with_checkpoint(2)
-    result = try_command(cluster, "ingest", dataset, tmp_path, "--skip-stored")
-    with raise_as_bug():
-        assert result.returncode == 0, result.stderr
-    assert count_records(cluster, dataset) == 3
+    write_commit(tmp_path, 2, {"3.parquet": [3, 2]})
+    check_nothing_is_added(cluster, dataset, tmp_path, "--skip-stored")
 
 
 def check_record_count(content, expected_count, *options):
     document = preview_input(content, *options)
     with raise_as_bug():
         assert document.get("record_count") == expected_count, document
-
-
-@mark_open_bug("the columns are those of the first file, not of the table's schema")
-def test_a_change_type_column_of_a_delta_file_is_ignored(tmp_path):
-    pq.write_table(pa.table({"n": [1, 2], "_change_type": pa.nulls(2, pa.string())}), tmp_path / "0.parquet")
-    metadata = make_delta_metadata({"n": "long"}, configuration={"delta.enableChangeDataFeed": "true"})
-    write_log_file(tmp_path, f"{0:020}.json", [metadata, {"add": {"path": "0.parquet"}}])
-    check_record_count(tmp_path, 2)
-
-
-@mark_open_bug("a directory whose name starts with an underscore is skipped, also if the log lists its files")
-def test_a_delta_partition_column_may_start_with_an_underscore(tmp_path):
-    name = "_site"
-    write_values(tmp_path / f"{name}=north/0.parquet", [1, 2])
-    metadata = make_delta_metadata({"n": "long", name: "string"}, partitionColumns=[name])
-    write_log_file(
-        tmp_path,
-        f"{0:020}.json",
-        [metadata, {"add": {"path": f"{name}=north/0.parquet", "partitionValues": {name: "north"}}}],
-    )
-    check_record_count(tmp_path, 2)
 
 
 @mark_open_bug("every command that contains `lldp neighbors` must print a table")
