@@ -8,6 +8,9 @@ ingest raises `ArrowInvalid`, which names no field. 0.4.0 stores the batch corre
 **Cause.** Since the [reader is iterated directly](stream-batch-read-with-first-schema.md), the IPC writer compares whole schemas, including
 nullability.
 
-**Test.** `test_a_stream_accepts_a_batch_that_differs_only_in_nullability` in `tests/test_open_reader_finds.py`.
+**Fix.** The stream is written with every field nullable, including those of structs and lists. A batch is cast to that schema if it differs
+only in nullability. Any other difference raises `ValueError` with both schemas.
 
-**Open.**
+**Cost.** None: the cast copies no values.
+
+**Test.** `differ_in_nullability` and `in_a_later_batch` in `tests/test_python_values.py`.

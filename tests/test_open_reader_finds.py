@@ -3,15 +3,11 @@
 import contextlib
 import re
 import tarfile
-from datetime import UTC, datetime
 
-import pandas as pd
-import pyarrow as pa
 import pytest
-from support.cluster import TERCET_PROGRAM, Cluster, wait_until
+from support.cluster import Cluster, wait_until
 from support.disks import mount_small_disks
 from support.storage import configure_storage, generate_rows, ingest_rows, kill_workers
-from tercet import Client
 from test_backup_procedures import read_documented_scripts, run_script
 from test_ingest_misreads import format_lines
 from test_space_priorities import measure_used_share
@@ -61,25 +57,6 @@ def test_the_host_backup_has_the_segments_of_a_linked_data_directory(start_clust
     run_script(cluster, read_documented_scripts()["host_backup"])
     with tarfile.open(cluster.directory / "host-backup.tar") as archive:
         assert any(name.endswith(".segment") for name in archive.getnames())
-
-
-@mark_open_bug("journal/categorical-time-objects-coerced.md")
-def test_a_categorical_column_of_mixed_time_objects_is_kept_or_refused(cluster):
-    time = datetime(2026, 1, 5, 12, tzinfo=UTC)
-    frame = pd.DataFrame({"time": pd.Series([time.replace(tzinfo=None), time], dtype=object).astype("category")})
-    with contextlib.suppress(ValueError):
-        Client(cluster.cluster_directory, TERCET_PROGRAM).ingest_table("categories", frame, timezone="Europe/Paris")
-        assert "T12:00:00" in cluster.run_command("sort", "categories", "--key", "time", "--output", "-").stdout
-
-
-@mark_open_bug("journal/stream-batch-refused-for-nullability.md")
-def test_a_stream_accepts_a_batch_that_differs_only_in_nullability(cluster):
-    batch = pa.record_batch([[1]], schema=pa.schema([pa.field("value", pa.int64(), nullable=False)]))
-    reader = pa.RecordBatchReader.from_batches(pa.schema([("value", pa.int64())]), [batch])
-    receipt = None
-    with contextlib.suppress(pa.ArrowInvalid):
-        receipt = Client(cluster.cluster_directory, TERCET_PROGRAM).ingest_table("nullability", reader)
-    assert receipt is not None
 
 
 @mark_open_bug("journal/erase-command-splits-link-target.md")

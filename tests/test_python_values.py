@@ -7,7 +7,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 from support.cluster import TERCET_PROGRAM
-from tercet import Client
+from tercet import Client, TercetError
 
 
 @pytest.fixture
@@ -26,6 +26,36 @@ def test_a_batch_with_another_type_than_its_stream_is_refused(cluster, client):
     assert "stream" not in list_dataset_names(cluster)
 
 
+def make_batch(value, is_nullable, is_nested=False, name="number"):
+    field = pa.field(name, pa.int64(), nullable=is_nullable)
+    if is_nested:
+        parent_type = pa.struct([pa.field("items", pa.list_(field), nullable=is_nullable)])
+        return pa.record_batch({name: [value], "parent": pa.array([{"items": [1]}], parent_type)})
+    return pa.record_batch([[value]], schema=pa.schema([field]))
+
+
+def make_stream(*batches):
+    return pa.RecordBatchReader.from_batches(batches[0].schema, iter(batches))
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize("is_nullable", [False, True])
+def test_batches_may_differ_in_nullability(client, is_nullable, is_nested):
+    dataset = f"nullable_{is_nullable}_{is_nested}".lower()
+    stream = make_stream(make_batch(1, is_nullable, is_nested), make_batch(2, not is_nullable, is_nested))
+    client.ingest_table(dataset, stream, drop=["parent"] if is_nested else None)
+    rows = client.run_query({"kind": "sort", "dataset": dataset, "key": ["number"]})["result"]["rows"]
+    assert [row["number"] for row in rows] == [1, 2]
+
+
+def test_a_null_or_another_name_in_a_later_batch_is_refused(cluster, client):
+    with pytest.raises(TercetError, match="number"):
+        client.ingest_table("later", make_stream(make_batch(1, False), make_batch(None, True)))
+    with pytest.raises(ValueError, match="other: int64"):
+        client.ingest_table("later", make_stream(make_batch(1, False), make_batch(2, True, name="other")))
+    assert "later" not in list_dataset_names(cluster)
+
+
 @pytest.mark.parametrize(
     "values",
     [
@@ -35,15 +65,18 @@ def test_a_batch_with_another_type_than_its_stream_is_refused(cluster, client):
         [datetime(2026, 1, 5), 1_767_571_200_000],
     ],
 )
-def test_time_objects_of_several_types_are_refused(client, values):
+@pytest.mark.parametrize("dtype", ["object", "category"])
+def test_time_objects_of_several_types_are_refused(client, values, dtype):
+    column = pd.Series(values, dtype=object).astype(dtype)
     with pytest.raises(ValueError, match="'time' mixes"):
-        client.ingest_table("mixed", pd.DataFrame({"time": pd.Series(values, dtype=object)}), timezone="+01:00")
+        client.ingest_table("mixed", pd.DataFrame({"time": column}), timezone="+01:00")
 
 
-def test_time_objects_in_several_zones_keep_their_instants(client):
+@pytest.mark.parametrize("dtype", ["object", "category"])
+def test_time_objects_in_several_zones_keep_their_instants(client, dtype):
     values = [datetime(2026, 1, 5, 12, tzinfo=timezone(timedelta(hours=3))), pd.Timestamp("2026-01-05T12:00Z")]
-    client.ingest_table("zones", pd.DataFrame({"time": pd.Series(values, dtype=object)}))
-    rows = client.run_query({"kind": "sort", "dataset": "zones", "key": ["time"]})["result"]["rows"]
+    client.ingest_table(f"zones_{dtype}", pd.DataFrame({"time": pd.Series(values, dtype=object).astype(dtype)}))
+    rows = client.run_query({"kind": "sort", "dataset": f"zones_{dtype}", "key": ["time"]})["result"]["rows"]
     assert [row["time"] for row in rows] == ["2026-01-05T09:00:00.000Z", "2026-01-05T12:00:00.000Z"]
 
 

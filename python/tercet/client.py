@@ -17,6 +17,7 @@ import pyarrow.parquet as pq
 
 from tercet._connection import LeaderConnection
 from tercet._data_frames import convert_data_frame
+from tercet._streams import write_stream
 from tercet.documents import BatchReport, IngestReceipt, JobReport
 from tercet.errors import TercetError as TercetError
 
@@ -31,13 +32,6 @@ def _convert_numpy_value(value: Any) -> Any:
     if getattr(getattr(value, "dtype", None), "kind", None) in ("m", "M"):  # tolist() would drop the unit.
         raise TypeError(f"a manifest cannot hold {value.dtype} values; pass numbers in the column's unit, or ISO 8601")
     return value.tolist()
-
-
-def _read_batches(reader: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
-    try:
-        yield from reader
-    except BrokenPipeError as error:  # It must not be taken for the program's exit, which ends the input.
-        raise OSError(f"cannot read the table: {error}") from error
 
 
 def _format_option(name: str, value: object) -> list[str]:
@@ -91,10 +85,7 @@ class Client:
         reader = table if isinstance(table, pa.RecordBatchReader) else pa.RecordBatchReader.from_stream(table)
 
         def write_records(stream: IO[bytes]) -> None:
-            writer = pa.ipc.new_stream(stream, reader.schema)
-            for batch in _read_batches(reader):
-                writer.write_batch(batch)
-            writer.close()
+            write_stream(reader, stream)
 
         options |= {"schema": schema, "batch_id": batch_id, "retract": retract, "keep": keep, "timezone": timezone}
         receipt = cast(IngestReceipt, self._run_command(["ingest"], [dataset, "-"], options, write_records))
