@@ -1,0 +1,12 @@
+# An unreachable bucket delays `batch repair` for each job
+
+**Found by** the exports tester (a model).
+
+**Symptom.** With five jobs, the command has reported no error after 400 s. Release 0.4.0 exits with status 1 after 20 s.
+
+**Cause.** An endpoint that has never answered is now retried for two minutes. `read_published_options`, `export_batch` and the final
+check each send a request per job, and continue after its failure.
+
+**Test.** `open_export_finds: a_repair_ends_early_if_every_request_fails`.
+
+**Open.**
