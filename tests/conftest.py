@@ -1,6 +1,7 @@
 import contextlib
 import os
 import shutil
+import signal
 import socket
 from pathlib import Path
 
@@ -11,6 +12,8 @@ from support.minio import set_aws_environment
 
 pytest_plugins = ["support.open_bugs", "support.scheduling"]
 module_clusters = []  # Those that the current module's tests share.
+# A shell's background job ignores SIGINT, and the programs that the tests interrupt would inherit that.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @contextlib.contextmanager

@@ -152,6 +152,14 @@ def test_a_rate_under_an_unknown_name_is_applied_or_refused(cluster, dataset):
     check_refusal_or_bytes(cluster, dataset, [format_lines(GOFLOW_ROW | {"sampling_ratio": 100})], 1500)
 
 
+@mark_open_bug("the name resembles that of an attribute, such as `backend_port`")
+def test_a_counter_that_ends_in_an_attribute_is_scaled_or_refused():
+    row = GOFLOW_ROW | {"sampling_rate": 100, "retransmits_port": 3}
+    document = preview_input(format_lines(row), "--keep", "retransmits_port")
+    with raise_as_bug():
+        assert "error" in document or document["records"][0]["retransmits_port"] == 300
+
+
 @mark_open_bug("an export has the rate that was applied, and then equals a collector's output")
 def test_a_converted_export_is_not_scaled_again(cluster, dataset, tmp_path):
     schema = {"time_received_ns": "timestamp", "src_addr": "ip", "bytes": "u64", "sampling_rate": "u32"}

@@ -32,8 +32,7 @@ constexpr std::string_view kAttributes =
 // With one of these, the attribute only says which traffic is counted, as in traffic_vlan10.
 constexpr std::string_view kMeasures =
     "per by traffic volume usage throughput hits frames datagrams segments cells drops discards errors bits kb mb gb "
-    "tb "
-    "kib mib gib tib kbit mbit gbit tbit kbits mbits gbits tbits kilobits megabits gigabits bps kbps mbps gbps pps "
+    "tb kib mib gib tib kbit mbit gbit tbit kbits mbits gbits tbits kilobits megabits gigabits bps kbps mbps gbps pps "
     "kpps mpps";
 // With a number, these attributes select a part of the traffic, so any unknown word before them can be a measure.
 constexpr std::string_view kSelectors =
