@@ -9,7 +9,6 @@ from support.cluster import Cluster, wait_until
 from support.disks import mount_small_disks
 from support.storage import configure_storage, generate_rows, ingest_rows, kill_workers
 from test_backup_procedures import read_documented_scripts, run_script
-from test_ingest_misreads import format_lines
 from test_space_priorities import measure_used_share
 
 
@@ -32,19 +31,6 @@ def test_ingest_works_through_a_long_outage_of_one_of_four_racks(start_cluster):
         wait_until(lambda: measure_used_share(cluster, worker_ids[:3]) > 0.96, "the disks fill", timeout_seconds=60)
     receipt = ingest_rows(cluster, "new", generate_rows(150_000, seed=0), expected_status=None)
     assert "error" not in receipt
-
-
-@mark_open_bug("journal/changed-reading-stores-file-twice.md")
-def test_an_unchanged_file_is_not_stored_again_with_another_reading(cluster):
-    flow = {"type": "SFLOW_5", "time_flow_start_ns": 1722384059314899647, "sampler_address": "192.0.2.1"}
-    flow |= {"src_addr": "10.0.0.1", "dst_addr": "10.0.0.2", "etype": "IPv4", "proto": "TCP", "src_port": 1}
-    flow |= {"dst_port": 443, "sampling_rate": 1000, "bytes": 70, "out_bytes": 10}
-    path = cluster.create_path(".json")
-    path.write_text(format_lines(flow))
-    command = ["ingest", "reread", path, "--keep", "out_bytes"]
-    cluster.run_command(*command, "--no-scale-column", "out_bytes")  # Gives the records that release 0.4.0 stores.
-    cluster.run_command(*command, expected_status=None)
-    assert cluster.run_json("dataset", "describe", "reread")["record_count"] == 1
 
 
 @mark_open_bug("journal/backup-omits-linked-data-directory.md")

@@ -190,6 +190,21 @@ bool is_content_stored(const TrackedFile& file, const RegistryView& registry) {
          !input.table_version->file_paths.contains(match->version.value().path);
 }
 
+// A release before feature version 7, which stores no `host_hash`, may have read other values from the same bytes.
+void check_reading_unchanged(const TrackedFile& file, const RegistryView& registry) {
+  const RegistryMatch* match = find_path_version(file, registry);
+  if (!may_have_live_records(match)) return;
+  const FileVersion& version = match->version.value();
+  const bool is_same_file =
+      version.status_hash == file.status.value().hash && version.record_count == file.records.count;
+  check_input(
+      version.host_hash != 0 || !is_same_file || has_same_records(file, version) || is_retracted(version, registry),
+      "{} is unchanged since {} stored it, but is now read with other values, so nothing is stored; pass "
+      "--skip-stored to skip it, a new --batch-id with --replace to correct it, or only a new --batch-id to "
+      "store it twice",
+      file.input.path, describe_ingests(version));
+}
+
 // Returns whether `version` may be what `file` has grown into since it was read.
 bool is_overtaken(const TrackedFile& file, const FileVersion& version) {
   return may_be_start_of(file, version) && file.has_changed();
@@ -380,6 +395,7 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
     const bool may_be_stored =
         reinserted_files.contains(&file) || (adds_rows && may_have_unknown_sources(file, registry));
     if (may_be_stored && find_path_version(file, registry) == nullptr) refuse_moved_rows(file);
+    check_reading_unchanged(file, registry);
     std::vector<RegistryMatch> predecessors = list_predecessors(file, registry);
     for (const auto& [version, is_undone] : predecessors) {
       check_input(!is_overtaken(file, version.value()),

@@ -1,0 +1,46 @@
+"""A file that an earlier release has read with other values is not stored again."""
+
+import pytest
+import test_open_registry_finds
+from support.commands import try_command, write_text
+from support.open_bugs import mark_open_bug, raise_as_bug
+from test_ingest_misreads import format_lines
+
+unfinalized_cluster = test_open_registry_finds.unfinalized_cluster
+FLOW = {"time_received_ns": 1767571200 * 10**9, "src_addr": "10.0.0.1", "dst_addr": "10.0.0.2", "bytes": 70}
+
+
+@pytest.mark.parametrize("remedy", ["skip", "replace", "undo"])
+def test_an_unchanged_file_is_not_stored_again_with_other_values(unfinalized_cluster, remedy):
+    cluster = unfinalized_cluster
+    path = write_text(cluster, format_lines(FLOW | {"sampling_rate": 1000, "out_bytes": 10}), ".json")
+    command = ["ingest", "reread", path, "--keep", "out_bytes"]
+
+    def read_sums():
+        (report,) = cluster.run_json("totals", "reread", "--sum", "out_bytes")["jobs"]
+        (row,) = report["result"]["rows"]
+        return row["count"], int(row["sum_out_bytes"])
+
+    # Gives the records and the registry entry of release 0.4.0.
+    cluster.run_command(*command, "--no-scale-column", "out_bytes", "--batch-id", "old")
+    cluster.run_command("cluster", "finalize")
+    result = try_command(cluster, *command)
+    assert read_sums() == (1, 10)
+    assert (result.returncode, "is now read with other values" in result.stderr) == (2, True)
+
+    if remedy == "undo":
+        cluster.run_command("dataset", "undo", "reread", "old")
+    options = {"skip": ["--skip-stored"], "replace": ["--batch-id", "new", "--replace", "old"], "undo": []}
+    cluster.run_command(*command, *options[remedy])
+    assert read_sums() == (1, 10 if remedy == "skip" else 10_000)
+
+
+@mark_open_bug("a file at another path is recognized only by its records")
+def test_a_copy_is_not_stored_again_with_other_values(unfinalized_cluster):
+    cluster = unfinalized_cluster
+    text = format_lines(FLOW | {"sampling_rate": 1000, "out_bytes": 10})
+    for options in (["--no-scale-column", "out_bytes"], ["--skip-stored"]):
+        try_command(cluster, "ingest", "reread", write_text(cluster, text, ".json"), "--keep", "out_bytes", *options)
+    record_count = cluster.run_json("dataset", "describe", "reread")["record_count"]
+    with raise_as_bug():
+        assert record_count == 1
