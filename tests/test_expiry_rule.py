@@ -93,6 +93,8 @@ class Case:
                 ({"kind": "percentiles", "column": device, "percentiles": [50, 100], "group_by": ["flags"]}, None),
             ]
         )
+        # Expiry removes records with every value of `seen`, whereas a folding keeps that column.
+        self.first_complete_bin = WATERMARK + (3 * DAY_MS if column == "seen" and device != "src_device" else 0)
         if self.uses_time is None:
             self.add_bins(column, WATERMARK + generator.choice([-DAY_MS, 0]))
         if generator.random() < 0.8:
@@ -102,7 +104,7 @@ class Case:
             self.uses_time = True
 
     def add_bins(self, column, first):
-        end = WATERMARK + 2 * DAY_MS
+        end = max(first, WATERMARK) + 2 * DAY_MS
         self.job["sum_per"] = {"bin": f"{column}/1d", "from": format_time(first), "to": format_time(end)}
         self.predicates.append(lambda record: first <= getattr(record, column) < end)
         self.uses_time = column == "time"
@@ -115,7 +117,7 @@ class Case:
         return all(predicate(record) for predicate in self.predicates)
 
     def has_expired_bins(self):
-        return "sum_per" in self.job and self.job["sum_per"]["from"] < format_time(WATERMARK)
+        return "sum_per" in self.job and self.job["sum_per"]["from"] < format_time(self.first_complete_bin)
 
     def must_fail(self, is_link_log):
         """Apply the rule of docs/filters.md by evaluating the filters on every kind of record."""
@@ -135,7 +137,7 @@ class Case:
 
 
 def ingest_and_expire(cluster, generator, dataset, schema):
-    """Return the ingested records, without the pairs of expired events that cancel."""
+    """Return the ingested records. They include pairs of expired events that cancel."""
     records = [
         Record(generator.randrange(200), generator.randrange(200), *generator.choices(TIMES, k=2), index % 8)
         for index in range(400)
@@ -144,7 +146,7 @@ def ingest_and_expire(cluster, generator, dataset, schema):
     path = model.write_records(cluster.create_path(".parquet"), schema, records + pairs)
     cluster.ingest_files(dataset, [path], "--schema", cluster.write_schema(schema))
     cluster.run_command("dataset", "expire", dataset, "--before", format_time(WATERMARK))
-    return records
+    return records + pairs
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -170,8 +172,10 @@ def test_a_job_fails_with_its_remedies_or_is_right(cluster, is_link_log, seed):
         for case, job, report in zip(cases, jobs, batch["jobs"], strict=True):
             if not job_fields and case.must_fail(is_link_log):
                 assert report["state"] == "failed", (batch_where, job)
-                remedy = 'set "from" to' if case.has_expired_bins() else 'start "where" at the watermark'
-                assert f"{remedy} {format_time(WATERMARK)}" in report["error"]
+                if case.has_expired_bins():
+                    assert f'set "from" to {format_time(case.first_complete_bin)}' in report["error"]
+                else:
+                    assert f'start "where" at the watermark {format_time(WATERMARK)}' in report["error"]
                 assert 'set "allow_expired"' in report["error"]
                 failed_cases.append(case)
             else:
@@ -192,7 +196,7 @@ def test_a_job_fails_with_its_remedies_or_is_right(cluster, is_link_log, seed):
     binned_cases = [case for case in failed_cases if case.has_expired_bins()]
     assert run_cases(failed_cases, records, {}) == binned_cases
     for case in binned_cases:
-        case.add_bins(case.job["sum_per"]["bin"].removesuffix("/1d"), WATERMARK)
+        case.add_bins(case.job["sum_per"]["bin"].removesuffix("/1d"), case.first_complete_bin)
     assert binned_cases and not run_cases(binned_cases, records, {})
 
 

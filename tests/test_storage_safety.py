@@ -173,10 +173,12 @@ def test_expiry_folds_a_link_log_into_its_live_links(cluster):
     for day, undoable_ids in [(3, ["late"]), (7, ["late"]), (11, [])]:
         expire_before(cluster, "links", day)
         result = cluster.run_batch([job])["jobs"][0]["result"]
-        # A device whose events all cancel leaves the log.
-        assert result | {"isolated_device_count": 0} == expected | {"isolated_device_count": 0}
+        assert result == expected
         description = cluster.run_json("dataset", "describe", "links")
-        assert description["record_count"] == signs[times < day * DAY_MS].sum() + len(select_from(table, day))
+        # A link that is up keeps one folded event, and one that is down keeps two.
+        last_signs = {(source, destination): sign for source, destination, time, sign in events if time < day * DAY_MS}
+        folded_count = sum(1 if sign == 1 else 2 for sign in last_signs.values())
+        assert description["record_count"] == folded_count + len(select_from(table, day))
         assert [ingest["batch_id"] for ingest in description["batches"] if ingest["can_be_undone"]] == undoable_ids
 
 
@@ -191,6 +193,7 @@ def test_link_log_keeps_a_late_event_below_its_watermark(cluster):
     cluster.run_checked_batch(
         [{"name": "graph", "kind": "components", "dataset": "late-links", "columns": ["src_device", "dst_device"]}]
     )
+    ingest_events([1, 1], [3, 4], [1, -1])
     assert expire_before(cluster, "late-links", 6)["removed_record_count"] == 2
 
 

@@ -104,7 +104,7 @@ def test_expiry_takes_a_relative_time_and_guards_end_time(cluster):
         make_count_job("expired", "end_time < 'now-4d'"),
     ]
     reports = cluster.run_batch(jobs, expected_status=None)["jobs"]
-    assert [job["error"] and "allow_expired" in job["error"] for job in reports] == [None, None, None, True, True]
+    assert [job["error"] and "allow_expired" in job["error"] for job in reports] == [True, None, None, True, True]
 
 
 def test_end_time_does_not_hide_an_expired_start_time(cluster):
@@ -114,7 +114,7 @@ def test_end_time_does_not_hide_an_expired_start_time(cluster):
         table = build_table(schema, {"start_time": [start_time], "duration_ms": [duration]})
         cluster.ingest_table("long", table, schema)
     cluster.run_command("dataset", "expire", "long", "--before", format_time(watermark))
-    where = f"end_time >= {watermark + 5000}"
+    where = f"end_time >= {watermark + DAY}"
     jobs = [make_count_job("long", where + suffix) for suffix in ["", f" and start_time < {watermark}"]]
     reports = cluster.run_batch(jobs, expected_status=None)["jobs"]
     assert [job["error"] and "allow_expired" in job["error"] for job in reports] == [None, True]

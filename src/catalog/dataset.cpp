@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "storage/secondary_times.h"
+
 namespace tercet {
 namespace {
 
@@ -43,6 +45,7 @@ void add_summary(Dataset& dataset, const CommitIngest& change, uint64_t sequence
   }
   RecordSummary summary = change.summary;
   summary.convert_to_schema(dataset.schema);
+  summary.skipped_times.clear();
   summaries.back().summary.merge_summary(summary);
   summaries.back().record_count += change.ingest.record_count;
 }
@@ -58,6 +61,29 @@ void apply_watermark(Dataset& dataset, const ReplaceGroups& change, uint64_t seq
       last_time = change.watermark - 1;  // The time of the net records that replace the partition's.
     }
   }
+}
+
+// Covers the partitions with a time below the watermark of `sequence`, including the removed ones until their purge.
+TimeMaxima compute_partition_times(const Dataset& dataset, uint64_t sequence) {
+  const Word watermark = dataset.get_watermark(sequence);
+  TimeMaxima times;
+  for (const SummaryPartition& partition : dataset.summaries) {
+    if (partition.added_sequence <= sequence &&
+        partition.summary.bounds[*find_time_word(dataset.schema)].minimum < watermark)
+      merge_time_maxima(times, compute_expired_times(dataset.schema, partition.summary, watermark));
+  }
+  return times;
+}
+
+void add_expired_times(Dataset& dataset, uint64_t sequence, TimeMaxima times) {
+  const TimeMaxima previous_times = dataset.get_expired_times(sequence - 1);
+  merge_time_maxima(times, previous_times);
+  if (dataset.expired_times.empty() || times != previous_times) dataset.expired_times[sequence] = std::move(times);
+}
+
+// Keeps the entries that apply from `sequence` on.
+void erase_superseded_entries(auto& entries, uint64_t sequence) {
+  while (entries.size() > 1 && std::next(entries.begin())->first <= sequence) entries.erase(entries.begin());
 }
 
 void set_timezone(Dataset& dataset, uint64_t sequence, const std::string& timezone) {
@@ -211,6 +237,7 @@ DatasetSnapshot Dataset::make_snapshot(uint64_t sequence) const {
   const size_t column_count = schema.columns.size() - later_column_count;
   DatasetSnapshot snapshot{
       .schema = schema.make_earlier_schema(column_count), .sequence = sequence, .watermark = get_watermark(sequence)};
+  snapshot.expired_times = get_expired_times(sequence);
   snapshot.sort_key_words = list_sort_key_words(schema, get_sort_key());
   if (std::ranges::any_of(snapshot.sort_key_words,
                           [&](size_t word) { return word >= snapshot.schema.get_sign_word(); }))
@@ -301,6 +328,32 @@ void Dataset::record_truncation(uint64_t sequence, Word watermark) {
   truncation_watermark = watermark;
 }
 
+TimeMaxima Dataset::get_expired_times(uint64_t sequence) const {
+  if (const auto next = expired_times.upper_bound(sequence); next != expired_times.begin())
+    return std::prev(next)->second;
+  const Word watermark = get_watermark(sequence);
+  if (watermark == 0 || summaries.empty()) return {};
+  // The oldest remaining partition is a sample of those that were purged.
+  TimeMaxima times = compute_expired_times(schema, summaries.front().summary, watermark);
+  merge_time_maxima(times, compute_partition_times(*this, sequence));
+  return times;
+}
+
+void Dataset::record_expiry_times(uint64_t sequence) {
+  add_expired_times(*this, sequence, compute_partition_times(*this, sequence));
+}
+
+void Dataset::record_skipped_times(const CommitIngest& change, uint64_t sequence) {
+  const Word watermark = get_watermark();
+  if (watermark == 0 || change.ingest.record_count == change.ingest.input_record_count) return;
+  RecordSummary summary = change.summary;
+  summary.convert_to_schema(schema);
+  // The summary has such times if the watermark rose during the upload.
+  if (!summary.bounds.empty() && summary.bounds[*find_time_word(schema)].minimum < watermark)
+    merge_time_maxima(summary.skipped_times, compute_expired_times(schema, summary, watermark));
+  add_expired_times(*this, sequence, std::move(summary.skipped_times));
+}
+
 void Dataset::drop_groups(uint64_t sequence) {
   dropped_sequence = sequence;
   remove_groups(*this, sequence, [](GroupId) { return true; });
@@ -335,9 +388,8 @@ void Dataset::purge_groups(uint64_t sequence, std::span<const uint64_t> pins, co
     return is_released;
   });
   const uint64_t oldest_sequence = std::min(oldest_readable_sequence, pins.empty() ? sequence : pins.front());
-  while (watermarks.size() > 1 && std::next(watermarks.begin())->first <= oldest_sequence) {
-    watermarks.erase(watermarks.begin());
-  }
+  erase_superseded_entries(watermarks, oldest_sequence);
+  erase_superseded_entries(expired_times, oldest_sequence);
 }
 
 }  // namespace tercet

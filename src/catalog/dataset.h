@@ -105,6 +105,10 @@ struct Dataset {
   uint64_t filtered_sequence = 0;          // A filter may have deleted records of the ingests up to this sequence.
   std::vector<uint64_t> column_sequences;  // At which each of the schema's added columns was added.
 
+  SinceVersion<7> since_version_7;
+  // Upper bounds on the secondary times of all expired records, by the sequence from which each applies.
+  std::map<uint64_t, TimeMaxima> expired_times;
+
   SortKey get_sort_key() const { return sort_key ? *sort_key : get_default_sort_key(schema); }
   Word get_watermark(uint64_t sequence = kNeverRemoved) const;
   bool has_single_digests() const { return ingests.forgotten_count < single_digest_ingest_count; }
@@ -120,6 +124,12 @@ struct Dataset {
   void add_column(const AddColumn& change, uint64_t sequence);
   // Notes that the change with `sequence` discarded records below `watermark`, unless that is 0.
   void record_truncation(uint64_t sequence, Word watermark);
+  // Returns the entry of `expired_times` for `sequence`, or an estimate if only earlier feature versions expired
+  // records.
+  TimeMaxima get_expired_times(uint64_t sequence) const;
+  // Each updates `expired_times` after the change with `sequence` has been applied. They need feature version 7.
+  void record_expiry_times(uint64_t sequence);
+  void record_skipped_times(const CommitIngest& change, uint64_t sequence);
   void drop_groups(uint64_t sequence);
   // Returns whether purge_groups would release a group.
   bool has_purgeable_group(uint64_t sequence, std::span<const uint64_t> pins) const;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "catalog/message_compression.h"
+#include "storage/secondary_times.h"
 
 namespace tercet {
 namespace {
@@ -68,11 +69,15 @@ struct ChangeApplier {
     catalog.open_uploads.erase(change.ingest.upload);
     const int64_t time = catalog.retention_time.value_or(change.ingest.commit_time);
     get_dataset(change.dataset).commit_ingest(change, catalog.position, time, catalog.settings, observer);
+    if (catalog.feature_version >= kSecondaryTimesVersion)
+      get_dataset(change.dataset).record_skipped_times(change, sequence);
   }
 
   void operator()(const ReplaceGroups& change) const {
     ++catalog.position.sequence;
     get_dataset(change.dataset).replace_groups(change, catalog.position, observer);
+    if (change.watermark != 0 && catalog.feature_version >= kSecondaryTimesVersion)
+      get_dataset(change.dataset).record_expiry_times(catalog.position.sequence);
   }
 
   void operator()(const DropDataset& change) const {

@@ -12,6 +12,7 @@
 #include "record/checksum.h"
 #include "record/value.h"
 #include "storage/block_packer.h"
+#include "storage/secondary_times.h"
 
 namespace tercet {
 namespace {
@@ -292,7 +293,10 @@ BlockChecksums IngestSession::append_block(BlockView& block) {
   encoder.keyed_checksum += checksums.keyed_checksum;
   encoder.legacy_input_checksum += checksums.multiset_checksum;
   encoder.input_checksum += checksums.ingest_checksum;
-  if (state_->uploader) state_->pack_block(encoder, block);
+  if (!state_->uploader) return checksums;
+  if (get_cluster_feature_version() >= kSecondaryTimesVersion)
+    add_secondary_times(encoder.summary, state_->ingest.schema, block, state_->upload.watermark);
+  state_->pack_block(encoder, block);
   return checksums;
 }
 

@@ -1,6 +1,7 @@
 #include "planning/expiry_check.h"
 
 #include "record/link_log.h"
+#include "record/term.h"
 #include "record/value.h"
 #include "storage/block_packer.h"
 
@@ -29,16 +30,59 @@ std::string describe_loss(const JobInput& input, const SelectedRanges& times, co
   return {};
 }
 
+// A folding changes no column but the time, and so no secondary time but `end_time`.
+TimeMaxima list_affected_times(const DatasetProfile& dataset) {
+  TimeMaxima times = dataset.expired_times;
+  if (is_link_log(dataset.schema) && dataset.truncation_watermark == 0) {
+    const std::optional<ColumnTerm> term = find_end_time_term(dataset.schema);
+    const bool is_end_time_folded =
+        term && term->list_source_words(dataset.schema)[0] == find_time_word(dataset.schema);
+    std::erase_if(times, [&](const auto& entry) { return entry.first != kEndTimeWord || !is_end_time_folded; });
+  }
+  return times;
+}
+
+std::string describe_expired_time(const Schema& schema, uint32_t word, Word last_time) {
+  std::string_view name = kEndTimeName;
+  for (size_t column = 0; column < schema.columns.size(); ++column) {
+    if (schema.get_first_word(column) == word) name = schema.columns[column].name;
+  }
+  return format_text("expired records can have \"{}\" up to {}", name, format_time(last_time));
+}
+
+// Returns what a job with a bound on a secondary time would miss, or an empty string.
+std::string describe_secondary_loss(const std::string& where, const std::string& batch_where,
+                                    const DatasetProfile& dataset) {
+  for (const auto& [word, last_time] : list_affected_times(dataset)) {
+    const SelectedRanges ranges = intersect_ranges(compute_selected_ranges(dataset.schema, where, word),
+                                                   compute_selected_ranges(dataset.schema, batch_where, word));
+    std::vector<Word> bounds = ranges.first_values;
+    bounds.append_range(ranges.last_values);
+    if (!bounds.empty() && std::ranges::min(bounds) <= last_time) {
+      return format_text("it has a time bound at {}, but {}", format_time(std::ranges::min(bounds)),
+                         describe_expired_time(dataset.schema, word, last_time));
+    }
+  }
+  return {};
+}
+
 // No filter helps, since a bin that it empties counts as 0.
-void check_bins(const CountedBins& bins, Word watermark, const std::string& dataset_name) {
-  if (bins.first_time >= watermark) return;
-  const uint64_t expired_bin_count = divide_rounding_up(watermark - bins.first_time, bins.bin_milliseconds);
-  throw_error(
-      ErrorCode::kInvalidInput,
-      "\"sum_per\" has \"from\" {}, below the watermark {} of dataset \"{}\"; set \"from\" to {} or later, or set "
-      "\"allow_expired\" to rank the bins as the expiry left them",
-      format_time(bins.first_time), format_time(watermark), dataset_name,
-      format_time(bins.first_time + expired_bin_count * bins.bin_milliseconds));
+void check_bins(const CountedBins& bins, const DatasetProfile& dataset, const std::string& dataset_name) {
+  Word last_time = *dataset.watermark - 1;
+  std::string cause =
+      format_text("below the watermark {} of dataset \"{}\"", format_time(*dataset.watermark), dataset_name);
+  if (const auto entry = list_affected_times(dataset).extract(bins.word); entry && entry.mapped() > last_time) {
+    last_time = entry.mapped();
+    cause = format_text("but in dataset \"{}\" {}", dataset_name,
+                        describe_expired_time(dataset.schema, bins.word, last_time));
+  }
+  if (bins.first_time > last_time) return;
+  const uint64_t expired_bin_count = (last_time - bins.first_time) / bins.bin_milliseconds + 1;
+  throw_error(ErrorCode::kInvalidInput,
+              "\"sum_per\" has \"from\" {}, {}; set \"from\" to {} or later, or set \"allow_expired\" to rank the "
+              "bins as the expiry left them",
+              format_time(bins.first_time), cause,
+              format_time(bins.first_time + expired_bin_count * bins.bin_milliseconds));
 }
 
 }  // namespace
@@ -50,10 +94,11 @@ void check_expiry(const JobSpec& job, const JobFamily& family, const DatasetProf
   };
   if (job.allows_expired || watermark == 0) return;
   const JobInput input = family.describe_input(job, dataset);
-  if (input.counted_bins) check_bins(*input.counted_bins, watermark, job.dataset);
+  if (input.counted_bins) check_bins(*input.counted_bins, dataset, job.dataset);
   const SelectedRanges times = get_times(input.where);
   if (times.get_bounds().minimum >= watermark) return;
-  const std::string loss = describe_loss(input, times, dataset, watermark);
+  std::string loss = describe_loss(input, times, dataset, watermark);
+  if (loss.empty()) loss = describe_secondary_loss(input.where, job.batch_where, dataset);
   check_input(loss.empty(),
               "{}; start \"where\" at the watermark {} of dataset \"{}\", or set \"allow_expired\" to read the records "
               "as the expiry left them",

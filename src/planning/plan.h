@@ -66,6 +66,7 @@ struct DatasetProfile {
   // Of the segments that are ordered by `sort_key_words`.
   uint64_t ordered_record_count = 0;
   uint64_t sorted_run_count = 0;
+  TimeMaxima expired_times;  // Upper bounds on the secondary times of the expired records.
 };
 
 struct StageSpec {

@@ -1,6 +1,7 @@
 #include "record/filter_bounds.h"
 
 #include "record/filter_graph.h"
+#include "record/summary.h"
 
 namespace tercet {
 namespace {
@@ -90,10 +91,11 @@ SelectedRanges compute_selected_ranges(const Schema& schema, std::string_view wh
   for (size_t index = 0; index < values.size(); ++index) {
     const FilterNode& node = graph.get_node(index);
     auto& [if_true, if_false] = values[index];
-    if (node.operation == kSet && node.word == word && node.word_count == 1) {
+    const bool is_end_time = node.operation == kTerm && node.conditions[0].term.kind == TermKind::kEndTime;
+    if ((node.operation == kSet && node.word == word && node.word_count == 1) ||
+        (is_end_time && word == kEndTimeWord)) {
       values[index] = describe_set(node.boundaries);  // The graph has no such set that starts at 0.
-    } else if (node.operation == kTerm && node.conditions[0].term.kind == TermKind::kEndTime &&
-               node.conditions[0].source_words[0] == word) {
+    } else if (is_end_time && node.conditions[0].source_words[0] == word) {
       const TermCondition& condition = node.conditions[0];
       const WordBounds durations =
           word_bounds.empty()

@@ -21,6 +21,7 @@ struct SelectedRanges {
 
 // Throws kInvalidInput unless `where` is valid for `schema`. A bound on `end_time` counts as a first or last value
 // of `start_time`, whose boundaries it limits as far as `word_bounds`, those of the dataset if known, allow.
+// `word` may be kEndTimeWord.
 SelectedRanges compute_selected_ranges(const Schema& schema, std::string_view where, size_t word,
                                        std::span<const WordBounds> word_bounds = {});
 // Describes the conjunction of two filters.

@@ -80,6 +80,10 @@ void merge_bounds(std::vector<WordBounds>& bounds, size_t word, WordBounds other
 
 }  // namespace
 
+void merge_time_maxima(TimeMaxima& maxima, const TimeMaxima& other) {
+  for (const auto& [word, value] : other) maxima[word] = std::max(maxima[word], value);
+}
+
 void RecordSummary::add_block(const Schema& schema, BlockView& block) {
   const size_t row_count = block.get_row_count();
   if (row_count == 0) return;
@@ -114,6 +118,8 @@ void RecordSummary::merge_summary(const RecordSummary& other) {
     merge_registers(column_registers[column], other.column_registers[column]);
   }
   merge_registers(pair_registers, other.pair_registers);
+  merge_time_maxima(max_lags, other.max_lags);
+  merge_time_maxima(skipped_times, other.skipped_times);
 }
 
 void RecordSummary::convert_to_schema(const Schema& schema) {

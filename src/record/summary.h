@@ -1,14 +1,27 @@
 #pragma once
 
+#include <map>
+
+#include "base/feature_version.h"
 #include "record/block.h"
 
 namespace tercet {
 
-// Planner statistics of a set of records, built at ingest. They ignore signs, and only steer the choice of a plan.
+// Stands for the computed `end_time` where a time is identified by its word.
+inline constexpr uint32_t kEndTimeWord = UINT32_MAX;
+// A maximum for each secondary time (see storage/secondary_times.h), by its word.
+using TimeMaxima = std::map<uint32_t, Word>;
+
+void merge_time_maxima(TimeMaxima& maxima, const TimeMaxima& other);
+
+// Statistics of a set of records, built at ingest for the planner and the expiry check. They ignore signs.
 struct RecordSummary {
   std::vector<WordBounds> bounds;       // Per word; empty until a block is added.
   std::vector<Bytes> column_registers;  // Per column: a HyperLogLog of its values; empty for u8, u16 and timestamp.
   Bytes pair_registers;                 // A HyperLogLog of the unordered pairs of the first two columns.
+  SinceVersion<7> since_version_7;
+  TimeMaxima max_lags;       // By how many milliseconds a secondary time exceeds its record's time.
+  TimeMaxima skipped_times;  // Of the input records that were below the watermark. No other field covers them.
 
   // Returns the summary, without bounds, of a hypothetical link log with these distinct counts.
   static RecordSummary assume_graph(double device_count, double link_count);

@@ -8,8 +8,9 @@ constexpr size_t kRemovedBlockCapacity = 128;
 }  // namespace
 
 RetractionCanceller::RetractionCanceller(MemoryBudget& budget, size_t word_count, bool keeps_unmatched, BlockSink keep,
-                                         BlockSink remove)
+                                         BlockSink remove, bool keeps_last_pair)
     : keeps_unmatched_(keeps_unmatched),
+      keeps_last_pair_(keeps_last_pair),
       kept_(budget, word_count, get_block_capacity(word_count), std::move(keep)),
       removed_(budget, word_count, kRemovedBlockCapacity, std::move(remove)),
       kept_rows_(budget, kMaxBlockRowCount),
@@ -45,7 +46,7 @@ void RetractionCanceller::add_block(BlockView& block) {
       retraction_count_ += 1 - signs[row];
     }
     if (row == row_count) break;
-    if (insertion_count_ != retraction_count_) {
+    if (insertion_count_ != retraction_count_ || keeps_last_pair_) {
       kept_.append_rows(block, {kept_rows_.data(), std::exchange(kept_count, 0)});
     }
     close_group();
@@ -64,9 +65,11 @@ void RetractionCanceller::add_copies(std::span<const Word> record, uint64_t inse
 
 void RetractionCanceller::close_group() {
   const uint64_t pair_count = std::min(insertion_count_, retraction_count_);
+  const uint64_t kept_pair_count = keeps_last_pair_ && pair_count > 0 && insertion_count_ == retraction_count_ ? 1 : 0;
   const uint64_t unmatched_count = std::exchange(retraction_count_, 0) - pair_count;
   record_.back() = 0;
-  removed_.append_copies(record_, pair_count);
+  removed_.append_copies(record_, pair_count - kept_pair_count);
+  kept_.append_copies(record_, kept_pair_count);
   (keeps_unmatched_ ? kept_ : removed_).append_copies(record_, unmatched_count);
   unmatched_.count += unmatched_count;
   if (unmatched_count > 0 && unmatched_.examples.size() < kMaxUnmatchedExampleCount &&
@@ -74,8 +77,8 @@ void RetractionCanceller::close_group() {
     unmatched_.examples.push_back(record_);
   }
   record_.back() = 1;
-  removed_.append_copies(record_, pair_count);
-  kept_.append_copies(record_, std::exchange(insertion_count_, 0) - pair_count);
+  removed_.append_copies(record_, pair_count - kept_pair_count);
+  kept_.append_copies(record_, std::exchange(insertion_count_, 0) - pair_count + kept_pair_count);
 }
 
 UnmatchedRetractions RetractionCanceller::finish_records() {

@@ -15,7 +15,9 @@ struct UnmatchedRetractions {
 // goes to one of two sinks; the kept ones keep their order.
 class RetractionCanceller {
  public:
-  RetractionCanceller(MemoryBudget& budget, size_t word_count, bool keeps_unmatched, BlockSink keep, BlockSink remove);
+  // With `keeps_last_pair`, a record whose copies all cancel keeps one retraction and one insertion.
+  RetractionCanceller(MemoryBudget& budget, size_t word_count, bool keeps_unmatched, BlockSink keep, BlockSink remove,
+                      bool keeps_last_pair = false);
   static size_t get_memory_bytes(size_t word_count);
 
   void add_block(BlockView& block);
@@ -27,6 +29,7 @@ class RetractionCanceller {
   void close_group();
 
   bool keeps_unmatched_;
+  bool keeps_last_pair_;
   BlockBuilder kept_;
   BlockBuilder removed_;
   Array<uint16_t> kept_rows_;

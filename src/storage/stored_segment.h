@@ -95,6 +95,7 @@ struct DatasetSnapshot {
   Word truncation_watermark = 0;         // Records below this time have expired without being folded.
   std::vector<uint32_t> sort_key_words;  // Of the current sort key, which takes no sequence.
   SnapshotHistory history;
+  TimeMaxima expired_times;  // Upper bounds on the secondary times of the expired records.
 
   RecordCell get_group_cell(size_t group_index) const {
     return {history.has_time_word ? get_day_range(groups[group_index].time_bounds) : DayRange(),

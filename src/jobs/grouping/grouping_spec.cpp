@@ -238,8 +238,11 @@ JobInput describe_grouped_input(const JobSpec& job, const DatasetProfile& datase
   const RecordMapping& source = parsed.source;
   JobInput input{.where = source.where, .words = source.terms.list_source_words(dataset.schema, source.key_words)};
   for (const Limb& limb : source.limbs) input.words.push_back(limb.source_word);
-  if (parsed.spec.bin_count > 0)
-    input.counted_bins = {parsed.first_bin_time, parsed.item_terms.front().bin_milliseconds};
+  if (parsed.spec.bin_count > 0) {
+    const ColumnTerm& term = parsed.item_terms.front();
+    const uint32_t word = term.kind == TermKind::kEndTime ? kEndTimeWord : term.list_source_words(dataset.schema)[0];
+    input.counted_bins = {parsed.first_bin_time, term.bin_milliseconds, word};
+  }
   return input;
 }
 

@@ -151,6 +151,7 @@ SortJob parse_sort_job(const JobSpec& job, const DatasetProfile& dataset) {
   const SortOutput output{.job = job.index,
                           .where = job.where,
                           .unmatched_policy = read_unmatched_policy(reader, spec.is_net),
+                          .keeps_last_pair = reader.read_boolean("keep_last_pair", false),
                           .has_rank = reader.read_boolean("rank_column", false)};
   spec.outputs = {output};
   const bool is_net_by_columns = read_net_by_columns(reader, spec.is_net);

@@ -13,6 +13,7 @@ struct SortOutput {
   JobIndex job = 0;
   std::string where;
   UnmatchedPolicy unmatched_policy = UnmatchedPolicy::kFail;
+  bool keeps_last_pair = false;  // See RetractionCanceller. Only the folding of a link log sets it.
   bool has_rank = false;
 };
 

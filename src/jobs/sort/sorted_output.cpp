@@ -35,9 +35,10 @@ OutputPartBuilder::OutputPartBuilder(TaskContext& context, const SortSpec& spec,
       rows_(get_part_word_count(spec, output_)) {
   row_words_.append_range(spec.output_words);
   if (!spec.is_net) return;
-  canceller_.emplace(context.get_memory(), spec.get_word_count(), output_.unmatched_policy == UnmatchedPolicy::kKeep,
-                     std::bind_front(&OutputPartBuilder::write_block, this),
-                     [this](BlockView& block) { report_.removed.add_block(spec_, block); });
+  canceller_.emplace(
+      context.get_memory(), spec.get_word_count(), output_.unmatched_policy == UnmatchedPolicy::kKeep,
+      std::bind_front(&OutputPartBuilder::write_block, this),
+      [this](BlockView& block) { report_.removed.add_block(spec_, block); }, output_.keeps_last_pair);
 }
 
 size_t OutputPartBuilder::get_memory_bytes(const SortSpec& spec, const SortOutput& output) {

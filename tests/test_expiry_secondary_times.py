@@ -1,0 +1,132 @@
+"""A bound on `end_time` or on a second timestamp column fails exactly if an expired record can pass it."""
+
+import shutil
+
+import numpy as np
+import pytest
+from independent import model
+from support.cluster import Cluster
+from support.data import build_table
+from support.storage import DAY_MS, expire_before
+from test_upgrade import kill_migration
+from upgrade import create_disks_fixture
+from upgrade.archives import extract_archive
+
+HOUR_MS = 3_600_000
+FIRST_DAY = 20_000
+WATERMARK = (FIRST_DAY + 2) * DAY_MS
+SCHEMA = {"start_time": "timestamp", "duration_ms": "u32", "export_time": "timestamp", "bytes": "u64"}
+COLUMNS = ["end_time", "export_time"]
+
+
+def ingest_flows(cluster, dataset, start_times, durations, **device_values):
+    """Return the flows' end times, which are also their export times."""
+    end_times = np.add(start_times, durations)
+    schema = SCHEMA | dict.fromkeys(device_values, "u64")
+    values = {"duration_ms": durations, "bytes": 1} | device_values
+    columns = {name: np.broadcast_to(value, len(end_times)).copy() for name, value in values.items()}
+    table = build_table(schema, columns | {"start_time": start_times, "export_time": end_times})
+    cluster.ingest_table(dataset, table, schema)
+    return end_times
+
+
+def ingest_month(cluster, dataset):
+    """Ingest hourly flows of 32 days in one batch. One that starts just before the watermark lasts 5 hours."""
+    start_times = FIRST_DAY * DAY_MS + HOUR_MS * np.arange(32 * 24)
+    durations = np.where(start_times == WATERMARK - HOUR_MS, 5 * HOUR_MS, 1000)
+    return ingest_flows(cluster, dataset, start_times, durations)
+
+
+def run_job(cluster, dataset, **fields):
+    job = {"name": "job", "kind": "totals", "dataset": dataset} | fields
+    return cluster.run_batch([job], expected_status=None)["jobs"][0]
+
+
+def count_records(cluster, dataset, where, **fields):
+    report = run_job(cluster, dataset, where=where, **fields)
+    assert report["state"] == "succeeded", report["error"]
+    return report["result"]["rows"][0]["count"]
+
+
+def assert_refused(cluster, dataset, column, where):
+    report = run_job(cluster, dataset, where=where)
+    assert report["state"] == "failed", (where, report["result"])
+    assert f'expired records can have "{column}" up to' in report["error"]
+
+
+@pytest.mark.parametrize("column", COLUMNS)
+def test_a_bound_that_expired_records_reach_fails(cluster, column):
+    dataset = f"month-{column}"
+    end_times = ingest_month(cluster, dataset)
+    expire_before(cluster, dataset, FIRST_DAY + 2)
+    last_expired_time = WATERMARK + 4 * HOUR_MS
+    for condition in [f">= {WATERMARK}", f">= {last_expired_time}", f"< {WATERMARK + HOUR_MS}"]:
+        assert_refused(cluster, dataset, column, f"{column} {condition}")
+    for first_time in [WATERMARK + 5 * HOUR_MS, WATERMARK + 29 * DAY_MS]:
+        assert count_records(cluster, dataset, f"{column} >= {first_time}") == sum(end_times >= first_time)
+    where = f"{column} >= {WATERMARK}"
+    assert count_records(cluster, dataset, f"{where} and start_time >= {WATERMARK}") == 30 * 24
+    assert count_records(cluster, dataset, where, allow_expired=True) == 30 * 24
+
+
+@pytest.mark.parametrize("column", COLUMNS)
+def test_a_bound_that_skipped_records_reach_fails(cluster, column):
+    dataset = f"skipped-{column}"
+    ingest_flows(cluster, dataset, [WATERMARK - DAY_MS, WATERMARK + 3 * DAY_MS], 1000)
+    expire_before(cluster, dataset, FIRST_DAY + 2)
+    assert count_records(cluster, dataset, f"{column} >= {WATERMARK + DAY_MS}") == 1
+    end_times = ingest_flows(cluster, dataset, [WATERMARK - 1, WATERMARK + DAY_MS], 2 * DAY_MS)
+    assert_refused(cluster, dataset, column, f"{column} >= {end_times[0]}")
+    assert count_records(cluster, dataset, f"{column} > {end_times[0]}") == 2
+
+
+@pytest.mark.parametrize("column", COLUMNS)
+def test_bins_that_expired_records_reach_fail(cluster, column):
+    dataset = f"bins-{column}"
+    ingest_month(cluster, dataset)
+
+    def run_bins(first_time):
+        times = {"from": first_time, "to": WATERMARK + DAY_MS}
+        bins = {"bin": f"{column}/1h"} | {name: model.format_value("timestamp", time) for name, time in times.items()}
+        fields = {"column": "bytes", "percentiles": [50, 100], "group_by": ["bytes"], "sum_per": bins}
+        return run_job(cluster, dataset, kind="percentiles", **fields)
+
+    first_time = WATERMARK + 5 * HOUR_MS
+    expected = run_bins(first_time)["result"]
+    expire_before(cluster, dataset, FIRST_DAY + 2)
+    assert f'set "from" to {model.format_value("timestamp", first_time)}' in str(run_bins(WATERMARK)["error"])
+    assert expected and run_bins(first_time)["result"] == expected
+
+
+def test_a_folding_affects_end_time_but_no_other_column(cluster):
+    ingest_flows(cluster, "folded", [WATERMARK - DAY_MS, WATERMARK], HOUR_MS, src_device=1, dst_device=2)
+    expire_before(cluster, "folded", FIRST_DAY + 2)
+    assert_refused(cluster, "folded", "end_time", f"end_time >= {WATERMARK}")
+    assert count_records(cluster, "folded", f"export_time < {WATERMARK}") == 1
+
+
+def test_a_cluster_that_is_not_finalized_expires_and_checks_bounds(request, tmp_path):
+    cluster = Cluster(tmp_path)
+    request.addfinalizer(cluster.close_cluster)
+    extract_archive(cluster, create_disks_fixture.get_archive_path("0.4.0"))
+    kill_migration(cluster, "metadata.before_cold_start")  # Creates certificates for the new addresses.
+    shutil.copyfile(tmp_path / "token", cluster.cluster_directory / "credentials/token")
+    cluster.run_command("cluster", "up")
+    cluster.wait_until_healthy()
+    end_times = ingest_flows(cluster, "flows", FIRST_DAY * DAY_MS + HOUR_MS * np.arange(32 * 24), 2 * HOUR_MS)
+
+    def check_bounds(watermark):
+        cluster.stop_cluster()
+        cluster.run_command("cluster", "up")
+        first_time = WATERMARK + 29 * DAY_MS
+        for column in COLUMNS:
+            assert_refused(cluster, "flows", column, f"{column} >= {watermark}")
+            assert count_records(cluster, "flows", f"{column} >= {first_time}") == sum(end_times >= first_time)
+
+    expire_before(cluster, "flows", FIRST_DAY + 2)
+    end_times = np.append(end_times, ingest_flows(cluster, "flows", [WATERMARK - 1, WATERMARK], HOUR_MS))
+    check_bounds(WATERMARK)
+    cluster.wait_until_healthy()
+    cluster.run_command("cluster", "finalize")
+    expire_before(cluster, "flows", FIRST_DAY + 3)
+    check_bounds(WATERMARK + DAY_MS)
