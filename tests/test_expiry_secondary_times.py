@@ -80,14 +80,13 @@ def test_a_bound_that_skipped_records_reach_fails(cluster, column):
     assert count_records(cluster, dataset, f"{column} > {end_times[0]}") == 2
 
 
-@pytest.mark.parametrize("column", COLUMNS)
-def test_bins_that_expired_records_reach_fail(cluster, column):
-    dataset = f"bins-{column}"
+def test_bins_that_expired_records_reach_fail(cluster):
+    dataset = "bins"
     ingest_month(cluster, dataset)
 
     def run_bins(first_time):
         times = {"from": first_time, "to": WATERMARK + DAY_MS}
-        bins = {"bin": f"{column}/1h"} | {name: model.format_value("timestamp", time) for name, time in times.items()}
+        bins = {"bin": "export_time/1h"} | {name: model.format_value("timestamp", time) for name, time in times.items()}
         fields = {"column": "bytes", "percentiles": [50, 100], "group_by": ["bytes"], "sum_per": bins}
         return run_job(cluster, dataset, kind="percentiles", **fields)
 

@@ -23,7 +23,7 @@ inline constexpr const char* kPreviewField = "preview";
 struct CountedBins {
   Word first_time = 0;
   uint64_t bin_milliseconds = 0;
-  uint32_t word = 0;  // Of the timestamp column, or kEndTimeWord.
+  uint32_t word = 0;  // Of the timestamp column.
 };
 
 // What a job's answer depends on.

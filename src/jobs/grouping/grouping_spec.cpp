@@ -240,8 +240,7 @@ JobInput describe_grouped_input(const JobSpec& job, const DatasetProfile& datase
   for (const Limb& limb : source.limbs) input.words.push_back(limb.source_word);
   if (parsed.spec.bin_count > 0) {
     const ColumnTerm& term = parsed.item_terms.front();
-    const uint32_t word = term.kind == TermKind::kEndTime ? kEndTimeWord : term.list_source_words(dataset.schema)[0];
-    input.counted_bins = {parsed.first_bin_time, term.bin_milliseconds, word};
+    input.counted_bins = {parsed.first_bin_time, term.bin_milliseconds, term.list_source_words(dataset.schema).front()};
   }
   return input;
 }

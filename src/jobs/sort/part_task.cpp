@@ -210,8 +210,12 @@ class PartSorter {
       return count / counted.share_count + (counted.share < count % counted.share_count ? 1 : 0);
     };
     const uint64_t pair_count = std::min(counted.insertion_count, counted.retraction_count);
-    outputs_.add_copies(counted.record, get_share(pair_count) + get_share(counted.insertion_count - pair_count),
-                        get_share(pair_count) + get_share(counted.retraction_count - pair_count));
+    uint64_t pair_share = get_share(pair_count);
+    // Otherwise each share would keep a pair. The first share has a remaining copy if any share does.
+    if (std::ranges::any_of(spec_.outputs, &SortOutput::keeps_last_pair))
+      pair_share = counted.share == 0 ? pair_count : 0;
+    outputs_.add_copies(counted.record, pair_share + get_share(counted.insertion_count - pair_count),
+                        pair_share + get_share(counted.retraction_count - pair_count));
   }
 
   TaskContext& context_;
