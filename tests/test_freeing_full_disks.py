@@ -85,7 +85,10 @@ def test_a_link_log_expires_within_the_reserve(cluster):
     output_directory = cluster.create_path()
     cluster.run_batch([build_sort_job("t")], output_directory)
     parts = read_parts(output_directory / "all")
-    assert sorted(device for part in parts for device in part["src_device"].to_pylist()) == list(range(600, 1000))
+    rows = [row for part in parts for row in part.to_pylist()]
+    expected = [(device, 1) for device in range(1000)] + [(device, -1) for device in range(600)]
+    assert sorted((row["src_device"], row["sign"]) for row in rows) == sorted(expected)
+    assert cluster.run_json("dataset", "describe", "t")["first_time"] == "1970-01-01T23:59:59.999Z"
 
 
 def ingest_mixed_days(cluster, row_count=200_000, free_bytes=580_000):
