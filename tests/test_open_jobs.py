@@ -1,12 +1,12 @@
-"""Open bugs of valid jobs that fail, fail others, or have a wrong result after an expiry."""
+"""Open bugs of valid jobs that fail, fail others, or have a wrong result after a net compaction."""
 
 import numpy as np
 import pytest
-from support.commands import FIRST_DAY_MS, ingest_values, try_job, try_jobs, write_text
+from support.commands import ingest_values, try_job, try_jobs, write_text
 from support.data import build_table, generate_flows
 from support.links import ingest_links
 from support.open_bugs import mark_open_bug, raise_as_bug
-from support.storage import expire_before, list_segment_files
+from support.storage import list_segment_files
 from test_sort_windows import FLOW_KEY, build_sort
 
 from bench.oracle import FLOW_SCHEMA
@@ -19,26 +19,10 @@ def cluster(start_module_cluster):
     return cluster
 
 
-@mark_open_bug("the expiry check covers only bounds on the time column")
-@pytest.mark.parametrize("column", ["end_time", "export_time"])
-def test_a_bound_on_another_time_omits_no_expired_record(cluster, column):
-    schema = {"start_time": "timestamp", "duration_ms": "u32", "export_time": "timestamp"}
-    times = FIRST_DAY_MS + np.arange(-3_600_000, 3_600_000, 36_000)
-    cluster.ingest_table(
-        column,
-        build_table(schema, {"start_time": times, "duration_ms": [1_800_000] * 200, "export_time": times + 1_800_000}),
-        schema,
-    )
-    cluster.run_command("dataset", "expire", column, "--before", "2026-01-05")
-    report = try_job(cluster, {"kind": "totals", "dataset": column, "where": f"{column} >= '2026-01-05T00:00:00Z'"})
-    with raise_as_bug():
-        assert report["state"] == "failed" or report["result"]["rows"] == [{"count": 150}]
-
-
-@mark_open_bug("a folding drops the devices whose links are all down")
-def test_a_folding_keeps_the_isolated_devices(cluster):
+@mark_open_bug("`compact --net` drops the devices whose links are all down")
+def test_a_net_compaction_keeps_the_isolated_devices(cluster):
     ingest_links(cluster, "links", [(0, 1, 2, 1), (0, 1, 2, -1), (0, 3, 4, 1), (1, 4, 5, 1)])
-    expire_before(cluster, "links", 1)
+    cluster.run_command("dataset", "compact", "links", "--net")
     report = try_job(cluster, {"kind": "components", "dataset": "links"})
     with raise_as_bug():
         assert report["state"] == "failed" or report["result"]["isolated_device_count"] == 2
