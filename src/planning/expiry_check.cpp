@@ -4,6 +4,7 @@
 #include "record/term.h"
 #include "record/value.h"
 #include "storage/block_packer.h"
+#include "storage/secondary_times.h"
 
 namespace tercet {
 namespace {
@@ -33,6 +34,9 @@ std::string describe_loss(const JobInput& input, const SelectedRanges& times, co
 // A folding changes no column but the time, and so no secondary time but `end_time`.
 TimeMaxima list_affected_times(const DatasetProfile& dataset) {
   TimeMaxima times = dataset.expired_times;
+  // A profile of feature version 6 cannot store them, so the retained records serve as a sample.
+  if (times.empty() && !dataset.summary.bounds.empty())
+    times = compute_expired_times(dataset.schema, dataset.summary, *dataset.watermark);
   if (is_link_log(dataset.schema) && dataset.truncation_watermark == 0) {
     const std::optional<ColumnTerm> term = find_end_time_term(dataset.schema);
     const bool is_end_time_folded =

@@ -66,7 +66,8 @@ struct DatasetProfile {
   // Of the segments that are ordered by `sort_key_words`.
   uint64_t ordered_record_count = 0;
   uint64_t sorted_run_count = 0;
-  TimeMaxima expired_times;  // Upper bounds on the secondary times of the expired records.
+  SinceVersion<7> since_version_7;
+  TimeMaxima expired_times;  // Upper bounds on the secondary times of the expired records; empty if unknown.
 };
 
 struct StageSpec {

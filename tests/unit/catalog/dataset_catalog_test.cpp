@@ -31,7 +31,7 @@ struct History {
     catalog.apply_change(change, body, [&](const GroupInfo& info, const GroupPlacement& placement) {
       EXPECT_TRUE(placement.replica_count > 0 ? referenced.insert(info.id).second : referenced.erase(info.id) == 1);
     });
-    append_commit_record(stream, catalog.position, body);
+    append_commit_record(stream, catalog.position, body, catalog.feature_version);
   }
 
   void commit_segment(SegmentId id, int64_t time = 0) {
