@@ -1,14 +1,18 @@
-"""A worker ignores the commit records of a disk from another history, and keeps those of its own disks."""
+"""A worker keeps the commit records of its disks, in whichever order they fail and return."""
 
+import contextlib
 import shutil
 import subprocess
 
 import pytest
+from support.clocks import restart_with_adjustable_clock
 from support.cluster import wait_until
+from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
 from test_several_disks import ingest_tables
 
 WORKER_IDS = ["worker-0", "worker-1"]
+METADATA_IDS = ["metadata-0", "coordinator-0"]
 
 
 def copy_directory(cluster, directory):
@@ -29,21 +33,6 @@ def attach_disks(cluster, disk_index, directories):
         directory.rename(get_disk_directory(cluster, worker_id, disk_index))
 
 
-def abandon_history(cluster, disk_count, ingest_count=12):
-    """Back up, change and restore the cluster. Return the last of `disk_count` disks from before the restore."""
-    cluster.stop_cluster()
-    backup_directory = copy_directory(cluster, cluster.cluster_directory)
-    cluster.run_command("cluster", "up", "--disks", disk_count)
-    cluster.wait_until_healthy()
-    ingest_tables(cluster, ingest_count, row_count=10, first_seed=100)
-    cluster.run_command("dataset", "drop", "t")
-    cluster.stop_cluster()
-    later_disks = detach_disks(cluster, disk_count - 1)
-    shutil.rmtree(cluster.cluster_directory)
-    copy_directory(cluster, backup_directory).rename(cluster.cluster_directory)
-    return later_disks
-
-
 def wait_for_equal_records(cluster):
     def are_records_equal(worker_id):
         paths = [path / "commit_records" for path in cluster.get_data_directory(worker_id).glob("disk-*")]
@@ -53,58 +42,8 @@ def wait_for_equal_records(cluster):
 
 
 def recover_lost_catalog(cluster):
-    for process_id in ("metadata-0", "coordinator-0"):
-        cluster.replace_data_directory(process_id)
+    erase_metadata(cluster)
     assert cluster.run_json("cluster", "recover")["was_rebuilt"] is True
-
-
-def assert_restored_history_remains(cluster, tables):
-    """Check the catalog, and then the commit records of the last disks."""
-    assert cluster.run_json("cluster", "recover")["was_rebuilt"] is False
-    tables = [*tables, *ingest_tables(cluster, 1, first_seed=300)]
-    wait_for_equal_records(cluster)
-    cluster.stop_cluster()
-    recover_lost_catalog(cluster)
-    assert_dataset_equals(cluster, "t", tables)
-
-
-@pytest.mark.parametrize("is_moved", [False, True])
-@pytest.mark.parametrize("has_served", [False, True])
-def test_a_disk_from_after_the_backup_joins_without_its_history(start_cluster, has_served, is_moved):
-    cluster = start_cluster(2, options=["--disks", 2])
-    tables = ingest_tables(cluster, 1)
-    later_disks = abandon_history(cluster, disk_count=3)
-    if has_served:
-        cluster.run_command("cluster", "up")
-        tables += ingest_tables(cluster, 1, first_seed=200)
-        cluster.stop_cluster()
-    attach_disks(cluster, 2, later_disks[::-1] if is_moved else later_disks)
-    cluster.run_command("cluster", "up", "--disks", 3, expected_status=None)
-    assert_restored_history_remains(cluster, tables)
-    assert (get_disk_directory(cluster, "worker-0", 2) / "commit_records.abandoned").exists()
-
-
-@pytest.mark.parametrize(
-    ("is_running", "abandoned_count", "restored_count"), [(True, 12, 1), (False, 12, 1), (False, 1, 12)]
-)
-def test_a_disk_that_missed_the_restore_returns_without_its_history(
-    start_cluster, is_running, abandoned_count, restored_count
-):
-    cluster = start_cluster(2, options=["--disks", 2])
-    tables = ingest_tables(cluster, 1)
-    cluster.wait_until_healthy()
-    later_disks = abandon_history(cluster, disk_count=2, ingest_count=abandoned_count)
-    for worker_id, directory in zip(WORKER_IDS, detach_disks(cluster, 1), strict=True):
-        for path in directory.glob("segments/*"):  # The drop has deleted these from the later disk.
-            path.rename(get_disk_directory(cluster, worker_id, 0) / "segments" / path.name)
-    cluster.run_command("cluster", "up", expected_status=None)
-    tables += ingest_tables(cluster, restored_count, row_count=10, first_seed=200)
-    if not is_running:
-        cluster.stop_cluster()
-    attach_disks(cluster, 1, later_disks)
-    cluster.run_command("cluster", "up", expected_status=None)
-    wait_for_equal_records(cluster)
-    assert_restored_history_remains(cluster, tables)
 
 
 @pytest.mark.parametrize("change", ["renamed", "moved", "others_restored"])
@@ -125,4 +64,115 @@ def test_the_only_disks_with_the_last_ingest_remain_its_witnesses(start_cluster,
     attach_disks(cluster, 1, outdated_disks)
     recover_lost_catalog(cluster)
     assert_dataset_equals(cluster, "t", tables)
-    assert list(cluster.cluster_directory.glob("data/*/*/*.abandoned")) == []
+
+
+@pytest.fixture
+def two_disk_cluster(start_cluster):
+    """A cluster whose dataset "t" has 10 records, and whose disks all have the last commit record."""
+    cluster = start_cluster(2, options=["--disks", 2])
+    ingest_batch(cluster, seed=0)
+    cluster.wait_until_healthy()
+    wait_for_equal_records(cluster)
+    return cluster
+
+
+def ingest_batch(cluster, seed):
+    ingest_tables(cluster, 1, row_count=10, first_seed=seed)
+
+
+@contextlib.contextmanager
+def start_without_disks(cluster, disk_index):
+    """Run the stopped cluster without each worker's disk `disk_index`, and stop it when the context ends."""
+    directories = detach_disks(cluster, disk_index)
+    cluster.run_command("cluster", "up", expected_status=None)
+    yield
+    cluster.stop_cluster()
+    attach_disks(cluster, disk_index, directories)
+
+
+def erase_metadata(cluster):
+    for process_id in METADATA_IDS:
+        cluster.replace_data_directory(process_id)
+
+
+def count_recovered_records(cluster):
+    """Return the number of records after `cluster recover`, or None if that is refused."""
+    cluster.run_command("cluster", "up", expected_status=None)
+    if cluster.run_command("cluster", "recover", expected_status=None).returncode != 0:
+        return None
+    return sum(dataset["record_count"] for dataset in cluster.run_json("dataset", "list")["datasets"])
+
+
+def is_serving(cluster):
+    return cluster.run_command("dataset", "list", expected_status=None).returncode == 0
+
+
+def test_late_disks_restore_the_catalog_after_the_loss_of_etcd(two_disk_cluster):
+    cluster = two_disk_cluster
+    cluster.stop_cluster()
+    erase_metadata(cluster)
+    for directory in (get_disk_directory(cluster, name, 0) for name in WORKER_IDS):
+        shutil.rmtree(directory)
+        directory.mkdir()
+    with start_without_disks(cluster, 1):
+        is_serving(cluster)  # Waits for a leader.
+    assert count_recovered_records(cluster) == 10
+
+
+def test_late_disks_reveal_a_rollback_of_etcd(two_disk_cluster):
+    cluster = two_disk_cluster
+    cluster.stop_cluster()
+    backups = {process_id: cluster.copy_data_directory(process_id) for process_id in METADATA_IDS}
+    with start_without_disks(cluster, 0):
+        ingest_tables(cluster, 6, row_count=10, first_seed=1)
+    for process_id, directory in backups.items():
+        cluster.replace_data_directory(process_id, directory)
+    paths = [get_disk_directory(cluster, name, 0) / "commit_records" for name in WORKER_IDS]
+    contents = [path.read_bytes() for path in paths]
+    with start_without_disks(cluster, 1):
+        if is_serving(cluster):
+            wait_until(lambda: all(path.read_bytes() not in contents for path in paths), "the leader writes")
+    assert count_recovered_records(cluster) in (70, None)
+
+
+def test_a_clock_that_was_ahead_does_not_supersede_the_current_disk(two_disk_cluster):
+    cluster = two_disk_cluster
+    cluster.stop_cluster()
+    with start_without_disks(cluster, 1):
+        cluster.run_command("cluster", "stop", "coordinator-0")  # No leader writes before the offset is set.
+        for worker_id in WORKER_IDS:
+            restart_with_adjustable_clock(cluster, worker_id)(86_400)
+        cluster.start_process("coordinator-0")
+        ingest_batch(cluster, seed=1)
+    with start_without_disks(cluster, 0):
+        ingest_batch(cluster, seed=2)
+    erase_metadata(cluster)
+    assert count_recovered_records(cluster) == 30
+
+
+@mark_open_bug("a worker whose current disk has failed counts as having reported its commit records")
+def test_recovery_without_force_keeps_the_records_of_failed_disks(two_disk_cluster):
+    cluster = two_disk_cluster
+    cluster.stop_cluster()
+    with start_without_disks(cluster, 0):
+        ingest_batch(cluster, seed=1)
+    erase_metadata(cluster)
+    with start_without_disks(cluster, 1):
+        cluster.run_command("cluster", "recover", expected_status=None)
+    record_count = count_recovered_records(cluster)
+    with raise_as_bug():
+        assert record_count == 20
+
+
+def test_a_copy_of_a_failed_disk_does_not_supersede_a_replaced_one(two_disk_cluster):
+    cluster = two_disk_cluster
+    detach_disks(cluster, 1)
+    for worker_id in WORKER_IDS:
+        get_disk_directory(cluster, worker_id, 1).mkdir()
+    wait_for_equal_records(cluster)
+    failed_disks = detach_disks(cluster, 0)
+    ingest_batch(cluster, seed=1)
+    cluster.stop_cluster()
+    attach_disks(cluster, 0, [copy_directory(cluster, directory) for directory in failed_disks])
+    erase_metadata(cluster)
+    assert count_recovered_records(cluster) == 20

@@ -114,9 +114,12 @@ def test_undo_restores_the_time_zone(cluster):
     for day, zone in enumerate(["+01:00", "+09:00", "+05:00"], start=1):
         ingest_noon(day, "--timezone", zone)
     cluster.run_command("dataset", "undo", "zones", "2")
-    assert ingest_noon(4) == "2026-01-04T07:00:00.000Z"
-    cluster.run_command("dataset", "undo", "zones", "3")
-    assert ingest_noon(5) == "2026-01-05T11:00:00.000Z"
+    assert ingest_noon(4) == "2026-01-04T11:00:00.000Z"
+    for batch_id in ("1", "3", "4"):
+        cluster.run_command("dataset", "undo", "zones", batch_id)
+        assert cluster.run_json("dataset", "describe", "zones")["timezone"] is None
+    ingest_noon(5, "--timezone", "+05:00")
+    assert ingest_noon(6) == "2026-01-06T07:00:00.000Z"
 
 
 @pytest.mark.parametrize("time", ["20260106", "1767657600"])

@@ -83,7 +83,7 @@ struct StorageNode::State {
         LeaderConnection& leader_connection)
       : disks(disk_set),
         replicas(disks, config.index, incarnation),
-        commit_log(config.index, disks.get_configured_count(), [this] { return list_commit_logs(disks); }),
+        commit_log(disks.get_configured_count(), [this] { return list_commit_logs(disks); }),
         local{replicas, client, peer_failures, config.index, incarnation, memory_bytes},
         leader(leader_connection) {}
 

@@ -87,12 +87,10 @@ CommitLogStore::CommitLogStore(const Path& data_directory)
       log_path_(data_directory / "commit_records"),
       partial_log_path_(data_directory / "commit_records.partial"),
       position_path_(data_directory / "catalog_position"),
-      membership_path_(data_directory / "membership"),
       reserved_space_(data_directory / "reserved_space"),
       log_position_(read_record<LogPosition>(log_path_)),
       known_position_(read_record<HistoryPosition>(position_path_)),
-      position_origin_(read_file_origin(position_path_)),
-      membership_(read_record<DiskMembership>(membership_path_)) {
+      position_origin_(read_file_origin(position_path_)) {
   if (read_file_origin(data_directory / kAppendTagName) == FileOrigin::kCopied) position_origin_ = FileOrigin::kCopied;
   std::filesystem::remove(partial_log_path_);
   if (!std::filesystem::exists(log_path_)) return;
@@ -126,7 +124,6 @@ void CommitLogStore::verify_new_records(Copy& copy, bool is_gap_allowed) {
     }
     if (copy.complete_size == 0) copy.status.checkpoint_hash = header.position.history_hash;
     copy.status.position = header.position;
-    copy.last_record_offset = offset;
     copy.complete_size += sizeof(header) + header.body_size;
   }
 }
@@ -188,29 +185,6 @@ FileExtent CommitLogStore::get_appended_bytes() const {
   return {log_.file, kStreamOffset, log_.status.size};
 }
 
-bool CommitLogStore::is_prefix_of(const CommitLogStore& other) const {
-  const FileExtent records = other.get_appended_bytes();
-  const std::scoped_lock lock(mutex_);
-  if (log_.complete_size == 0) return true;
-  if (log_.complete_size > records.size) return false;
-  CommitRecordHeader header;
-  records.file->read_at(log_.last_record_offset, view_mutable_bytes(std::span(&header, 1)));
-  return header.position == log_.status.position;
-}
-
-DiskMembership CommitLogStore::get_membership() const {
-  const std::scoped_lock lock(mutex_);
-  return membership_;
-}
-
-uint64_t CommitLogStore::read_activation_time() const {
-  const std::scoped_lock lock(mutex_);
-  if (membership_.activation.unix_milliseconds != 0) return membership_.activation.unix_milliseconds;
-  struct stat status{};
-  if (stat(position_path_.c_str(), &status) != 0) return UINT64_MAX;
-  return status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000;
-}
-
 void CommitLogStore::append_chunk(const CommitLogChunk& chunk) {
   const std::scoped_lock lock(mutex_);
   append_failure_time_.reset();
@@ -218,7 +192,6 @@ void CommitLogStore::append_chunk(const CommitLogChunk& chunk) {
   evaluate_failpoint("commit_record.before_write");
   directory_.check_path();
   reserved_space_.release_bytes(chunk.bytes.size());
-  rename_abandoned_files();
   if (position_origin_ == FileOrigin::kUnknown) write_known_position(known_position_);
   if (position_origin_ != FileOrigin::kCopied) renew_append_tag();
   const bool is_replacement = chunk.checkpoint_hash != log_.status.checkpoint_hash;
@@ -266,51 +239,7 @@ void CommitLogStore::store_known_position(const HistoryPosition& position) {
   const std::scoped_lock lock(mutex_);
   evaluate_failpoint("catalog_position.before_write");
   reserved_space_.release_bytes(sizeof(position));
-  rename_abandoned_files();
   write_known_position(position);
-}
-
-void CommitLogStore::store_activation(const DiskActivation& activation, const HistoryPosition& worker_position) {
-  const std::scoped_lock lock(mutex_);
-  if (membership_.activation == activation || activation.unix_milliseconds == 0) return;
-  const boost::scope::scope_fail record_failure([this] { append_failure_time_ = Clock::now(); });
-  const bool is_new = membership_.activation.unix_milliseconds == 0
-                          ? log_.complete_size == 0 && known_position_.index == 0
-                          : membership_.activation.worker != activation.worker;
-  const DiskMembership membership{activation, is_new ? worker_position : membership_.join_position};
-  directory_.check_path();
-  reserved_space_.release_bytes(sizeof(membership));
-  rename_abandoned_files();
-  write_file_durably(membership_path_, encode_record(membership));
-  membership_ = membership;
-}
-
-void CommitLogStore::abandon_history() {
-  const std::scoped_lock lock(mutex_);
-  spdlog::warn("disk_history_abandoned path={:?} sequence={}", directory_.get_path().string(),
-               std::max(log_.status.position.sequence, known_position_.sequence));
-  log_ = partial_log_ = {};
-  log_position_ = {};
-  known_position_ = {};
-  membership_ = {};
-  if (position_origin_ == FileOrigin::kOriginal) position_origin_ = FileOrigin::kUnknown;
-  has_abandoned_files_ = true;
-  try {
-    rename_abandoned_files();
-  } catch (const std::exception& exception) {
-    spdlog::warn("abandoned_files_not_renamed error={:?}", std::string_view(exception.what()));
-  }
-}
-
-void CommitLogStore::rename_abandoned_files() {
-  if (!has_abandoned_files_) return;
-  directory_.check_path();
-  // The membership is last, so that the next process abandons the rest after a crash.
-  for (const Path& path : {position_path_, log_path_, membership_path_}) {
-    if (std::filesystem::exists(path)) std::filesystem::rename(path, Path(path).concat(".abandoned"));
-  }
-  sync_directory(directory_.get_path());
-  has_abandoned_files_ = false;
 }
 
 void CommitLogStore::renew_append_tag() const {

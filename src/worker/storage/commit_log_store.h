@@ -7,22 +7,6 @@
 
 namespace tercet {
 
-// The first write by a leader to a worker process's disks. Positions cannot order two histories, but these times can.
-struct DiskActivation {
-  uint64_t unix_milliseconds = 0;  // 0 if the disk has no activation.
-  WorkerId worker = 0;
-  // What the worker had reported before that write.
-  HistoryPosition log_position;
-  HistoryPosition known_position;
-  bool operator==(const DiskActivation&) const = default;
-};
-
-struct DiskMembership {
-  static constexpr FeatureVersion kSinceVersion = 7;
-  DiskActivation activation;      // The last one whose writes, or copies of them, this disk took.
-  HistoryPosition join_position;  // The worker's position when it began to use this disk; 0 if unknown.
-};
-
 // What a worker knows of the catalog's history: a recent position, and on some workers a copy of all commit records.
 // Thread-safe.
 class CommitLogStore {
@@ -39,20 +23,11 @@ class CommitLogStore {
   FileExtent get_records();
   // Returns the whole copy without verifying it. Its last record can be incomplete.
   FileExtent get_appended_bytes() const;
-  // Returns whether `other`, which has the same checkpoint, contains the last complete record of this copy.
-  bool is_prefix_of(const CommitLogStore& other) const;
-  DiskMembership get_membership() const;
-  // Returns Unix milliseconds. Without an activation, they are those of the position file, or else UINT64_MAX.
-  uint64_t read_activation_time() const;
 
   // The records are durable on return if `chunk.is_last`. After a failure the status is as if nothing was appended.
   void append_chunk(const CommitLogChunk& chunk);
   void delete_records();
   void store_known_position(const HistoryPosition& position);
-  // `worker_position` becomes the `join_position` if the disk is new to the worker. Ignores an empty `activation`.
-  void store_activation(const DiskActivation& activation, const HistoryPosition& worker_position);
-  // Makes the store empty, also on a disk that refuses writes. Its files get the suffix ".abandoned".
-  void abandon_history();
 
  private:
   // kUnknown is for a missing file, or one of version 0.3.1 or earlier.
@@ -62,13 +37,10 @@ class CommitLogStore {
     std::shared_ptr<File> file;
     CommitLogStatus status;
     uint64_t complete_size = 0;  // Of the verified records.
-    uint64_t last_record_offset = 0;
   };
   static void verify_new_records(Copy& copy, bool is_gap_allowed);
   // Verifies `log_` from its start, and truncates it before the first damaged or incomplete record.
   void discard_damaged_records();
-  // Must precede each write.
-  void rename_abandoned_files();
   void renew_append_tag() const;
   void write_known_position(const HistoryPosition& position);
 
@@ -77,7 +49,6 @@ class CommitLogStore {
   Path log_path_;
   Path partial_log_path_;
   Path position_path_;
-  Path membership_path_;
   mutable std::mutex mutex_;
   // Files are deleted only after a commit record, so a full disk must still take records, and a new checkpoint.
   ReservedSpace reserved_space_;
@@ -87,8 +58,6 @@ class CommitLogStore {
   LogPosition log_position_;
   HistoryPosition known_position_;
   FileOrigin position_origin_;
-  DiskMembership membership_;
-  bool has_abandoned_files_ = false;
   Clock::time_point verification_time_ = Clock::now();
 };
 

@@ -9,8 +9,14 @@ namespace {
 
 constexpr uint64_t kCopyChunkBytes = 256 * kKiB;
 
+auto get_order(const HistoryPosition& position) { return std::pair(position.generation, position.index); }
+
 bool is_same_copy(const CommitLogStatus& left, const CommitLogStatus& right) {
   return left.checkpoint_hash == right.checkpoint_hash && left.size == right.size;
+}
+
+bool has_history(const SyncStorageRequest& state) {
+  return state.commit_log.checkpoint_hash != 0 || state.known_position.sequence > 0;
 }
 
 // Appends to `target`, whose copy has `target_log`, what it lacks of the records of `source`.
@@ -34,69 +40,22 @@ void log_mirror_failure(const std::exception& exception) {
 
 }  // namespace
 
-std::vector<Mirror> MirroredCommitLog::read_mirrors() {
+std::vector<MirroredCommitLog::Mirror> MirroredCommitLog::read_mirrors() const {
   std::vector<Mirror> mirrors;
   for (const std::shared_ptr<CommitLogStore>& store : list_stores_()) {
     try {
       SyncStorageRequest state;
       store->describe_history(state);
-      mirrors.emplace_back(store, std::move(state), store->get_membership());
+      mirrors.emplace_back(store, std::move(state));
     } catch (const std::exception& exception) {
       log_mirror_failure(exception);
     }
   }
   if (mirrors.empty()) throw Error(ErrorCode::kIo, "no disk has readable commit records");
-  abandon_other_histories(mirrors);
-  for (Mirror& mirror : mirrors) mirror.state.is_directory_copied |= is_from_other_worker(mirror, worker_);
   return mirrors;
 }
 
-void MirroredCommitLog::abandon_other_histories(std::span<Mirror> mirrors) {
-  const auto abandon_history = [&](Mirror& mirror) {
-    // If this disk opened before the others, the reported state is its own.
-    if (!activation_) is_first_description_ = true;
-    mirror.store->abandon_history();
-    mirror.store->describe_history(mirror.state);
-    mirror.membership = {};
-  };
-  last_activation_ = activation_.value_or(find_last_activation(mirrors, worker_));
-  for (Mirror& mirror : mirrors) {
-    // Until a leader writes to this process, a disk of another worker or of version 6 can be the later one.
-    if ((is_superseded(mirror, mirrors, last_activation_) &&
-         (activation_ || mirror.store->read_activation_time() <= last_activation_.unix_milliseconds)) ||
-        (!activation_ && mirrors.size() == disk_count_ && has_joined_after_backup(mirror, mirrors, worker_))) {
-      abandon_history(mirror);
-    }
-  }
-  if (!activation_) last_activation_ = find_last_activation(mirrors, worker_);
-  // A shorter branch of the newest records cannot be completed by appending.
-  const Mirror& newest = find_newest_mirror(mirrors);
-  for (Mirror& mirror : mirrors) {
-    const CommitLogStatus& log = mirror.state.commit_log;
-    const CommitLogStatus& newest_log = newest.state.commit_log;
-    if (log.checkpoint_hash != newest_log.checkpoint_hash || log.position == newest_log.position) continue;
-    try {
-      if (!mirror.store->is_prefix_of(*newest.store)) abandon_history(mirror);
-    } catch (const std::exception& exception) {
-      log_mirror_failure(exception);
-    }
-  }
-}
-
-DiskActivation MirroredCommitLog::activate_disks() {
-  if (!activation_ && get_cluster_feature_version() >= DiskMembership::kSinceVersion) {
-    // The time increases although the clock can have been set back.
-    activation_ = {std::max<uint64_t>(get_unix_milliseconds(), last_activation_.unix_milliseconds + 1), worker_,
-                   reported_log_.position, reported_position_};
-  }
-  return activation_.value_or(DiskActivation());
-}
-
-HistoryPosition MirroredCommitLog::get_newest_reported_position() const {
-  return std::ranges::max(reported_position_, reported_log_.position, {}, get_order);
-}
-
-const Mirror& MirroredCommitLog::find_newest_mirror(std::span<const Mirror> mirrors) const {
+const MirroredCommitLog::Mirror& MirroredCommitLog::find_newest_mirror(std::span<const Mirror> mirrors) const {
   return *std::ranges::max_element(mirrors, {}, [&](const Mirror& mirror) {
     const SyncStorageRequest& state = mirror.state;
     return std::tuple(get_order(state.commit_log.position),
@@ -105,10 +64,9 @@ const Mirror& MirroredCommitLog::find_newest_mirror(std::span<const Mirror> mirr
   });
 }
 
-std::shared_ptr<CommitLogStore> MirroredCommitLog::find_newest_store() {
-  if (const StoreList stores = list_stores_(); stores.size() == 1) return stores.front();
-  const std::scoped_lock lock(mutex_);
-  return find_newest_mirror(read_mirrors()).store;
+std::shared_ptr<CommitLogStore> MirroredCommitLog::find_newest_store() const {
+  const StoreList stores = list_stores_();
+  return stores.size() == 1 ? stores.front() : find_newest_mirror(read_mirrors()).store;
 }
 
 void MirroredCommitLog::describe_history(SyncStorageRequest& request) {
@@ -132,18 +90,16 @@ void MirroredCommitLog::describe_history(SyncStorageRequest& request) {
     reported_log_ = log;
   }
   // This worker can have lost every disk that has the last reported state.
-  may_lack_reported_state_ |=
-      std::max(get_order(position), get_order(log.position)) < get_order(get_newest_reported_position());
+  may_lack_reported_state_ |= std::max(get_order(position), get_order(log.position)) <
+                              std::max(get_order(reported_position_), get_order(reported_log_.position));
 
   const bool is_log_deleted = deleted_position_ && get_order(log.position) <= get_order(*deleted_position_);
   // A state that may be outdated must not spread, or it would have a quorum after a restart.
-  for (auto& [store, state, membership] : mirrors) {
+  for (auto& [store, state] : mirrors) {
     const bool lacks_records = !is_same_copy(state.commit_log, log) && !is_log_deleted;
     const bool lacks_position = get_order(state.known_position) < get_order(position) || state.is_directory_copied;
     if (may_lack_reported_state_ || !state.can_record || (!lacks_records && !lacks_position)) continue;
     try {
-      store->store_activation(last_activation_.unix_milliseconds != 0 ? last_activation_ : activate_disks(),
-                              get_newest_reported_position());
       if (lacks_records) copy_records(*newest.store, log.checkpoint_hash, *store, state.commit_log);
       if (lacks_position) store->store_known_position(position);
       store->describe_history(state);
@@ -171,7 +127,7 @@ void MirroredCommitLog::describe_history(SyncStorageRequest& request) {
   request.partial_commit_log = std::ranges::max(mirrors, {}, get_partial_size).state.partial_commit_log;
   request.can_record = has_quorum(std::mem_fn(&SyncStorageRequest::can_record));
   current_stores_.clear();
-  for (const auto& [store, state, membership] : mirrors) {
+  for (const auto& [store, state] : mirrors) {
     if (has_reported_log(state) && is_same_copy(state.partial_commit_log, request.partial_commit_log))
       current_stores_.push_back(store);
   }
@@ -205,11 +161,7 @@ void MirroredCommitLog::append_chunk(const CommitLogChunk& chunk) {
   for (const std::weak_ptr<CommitLogStore>& reference : current_stores_) {
     if (auto store = reference.lock()) stores.push_back(std::move(store));
   }
-  const DiskActivation activation = activate_disks();
-  write_to_stores(stores, 1, [&](CommitLogStore& store) {
-    store.store_activation(activation, get_newest_reported_position());
-    store.append_chunk(chunk);
-  });
+  write_to_stores(stores, 1, [&](CommitLogStore& store) { store.append_chunk(chunk); });
   if (!chunk.is_last) return;
   appended_checkpoint_hash_ = chunk.checkpoint_hash;
   deleted_position_.reset();
@@ -223,14 +175,8 @@ void MirroredCommitLog::delete_records() {
 
 void MirroredCommitLog::store_known_position(const HistoryPosition& position) {
   const std::scoped_lock lock(mutex_);
-  const DiskActivation activation = activate_disks();
-  // A disk that has joined since describe_history must not get the activation before its history is compared.
-  StoreList stores;
-  for (const Mirror& mirror : read_mirrors()) stores.push_back(mirror.store);
-  write_to_stores(stores, get_quorum_size(), [&](CommitLogStore& store) {
-    store.store_activation(activation, get_newest_reported_position());
-    store.store_known_position(position);
-  });
+  write_to_stores(list_stores_(), get_quorum_size(),
+                  [&](CommitLogStore& store) { store.store_known_position(position); });
   reported_position_ = position;
   may_lack_reported_state_ = false;
 }

@@ -22,7 +22,6 @@
 #include "protocol/worker_protocol.h"
 #include "storage/stored_segment.h"
 #include "task/summary_set.h"
-#include "worker/storage/commit_log_store.h"
 
 namespace tercet {
 namespace {
@@ -114,7 +113,6 @@ TEST(StoredFormatTest, ReleasedLayoutsAreUnchanged) {
   printer
       .describe_types<DatasetCatalog, GroupMember, IndexEntry, StoredWorker, BatchSubmission, BatchSummary, JobRecord,
                       LedgerEntry, LedgerCheckpoint, SummarySet, PartFile, StagedUploads, BucketAssembly>();
-  printer.describe_types<DiskMembership>();
   printer.lines.insert("CatalogChange " + printer.describe_type<CatalogChange>());
   printer.lines.insert("PartPlacement " + printer.describe_type<PartPlacement>());
   // These pass between two releases during a rolling upgrade.

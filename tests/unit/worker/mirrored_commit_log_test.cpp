@@ -15,8 +15,7 @@ namespace fs = std::filesystem;
 // A worker's commit log, with the leader's side of the protocol.
 class MirroredWorker {
  public:
-  explicit MirroredWorker(size_t disk_count, WorkerId worker = 0) : worker_(worker), disk_count_(disk_count) {
-    observe_cluster_feature_version(kNewestFeatureVersion);
+  explicit MirroredWorker(size_t disk_count) : disk_count_(disk_count) {
     for (size_t index = 0; index < disk_count; ++index) empty_disk(index);
     restart_worker({});
   }
@@ -34,7 +33,7 @@ class MirroredWorker {
       if (!failed_indexes.contains(index))
         stores_.push_back(std::make_shared<CommitLogStore>(get_disk_directory(index)));
     }
-    log_ = std::make_unique<MirroredCommitLog>(worker_, disk_count_, [this] { return stores_; });
+    log_ = std::make_unique<MirroredCommitLog>(disk_count_, [this] { return stores_; });
     return describe_history();
   }
 
@@ -65,7 +64,6 @@ class MirroredWorker {
  private:
   static constexpr uint64_t kChunkBytes = 1000;
 
-  const WorkerId worker_;
   const size_t disk_count_;
   const Path directory_ = Path(testing::TempDir()) / generate_random_id();
   MirroredCommitLog::StoreList stores_;
@@ -130,20 +128,6 @@ TEST(MirroredCommitLogTest, ARestoreOfAllDisksIsReportedUntilTheNextPosition) {
   for (int count = 0; count < 2; ++count) EXPECT_TRUE(worker.restart_worker({}).is_directory_copied);
   worker.commit_record();
   EXPECT_FALSE(worker.restart_worker({}).is_directory_copied);
-}
-
-TEST(MirroredCommitLogTest, ADiskOfAnotherWorkerIsNoWitness) {
-  MirroredWorker worker(2);
-  MirroredWorker other_worker(2, /*worker=*/1);
-  other_worker.commit_record();
-  worker.commit_record();
-  worker.fail_last_disk();
-  ASSERT_EQ(worker.commit_record(), 2);
-  fs::remove_all(worker.get_disk_directory(0));
-  fs::rename(other_worker.get_disk_directory(0), worker.get_disk_directory(0));
-  const SyncStorageRequest state = worker.restart_worker({});
-  EXPECT_EQ(state.commit_log.position.index, 1);
-  EXPECT_TRUE(state.is_directory_copied);
 }
 
 TEST(DiskSpaceTest, AWorkerIsFullExactlyIfAllItsDisksAre) {
