@@ -8,6 +8,16 @@ ingests fail with `resource_exhausted`. `docs/guarantees.md` promises ingest thr
 **Cause.** `RepairPlanner::get_copy_purpose` returns `kRequired` after a [long outage](two-copies-without-time-limit.md), which leaves only the
 reserve. The wait of 24 hours covers only copies that cannot replace the lost rack, and with four racks they all can.
 
-**Test.** `test_ingest_works_through_a_long_outage_of_one_of_four_racks` in `tests/test_open_reader_finds.py`.
+**Fix.** After a long outage, substitutes take the headroom only if all waiting ones fit into the workers that are up, and they leave 5% of each
+file system. A repair that cannot finish would stop ingest, and two more losses would still lose records. The 75% case needs 100%, so it stays
+at 90%, as in 0.4.0. The planner sums the waiting groups once a second.
 
-**Open.**
+**Rejected.** Only the floor of 5%: ingests would have 3% of the disks instead of 8%, and many groups would still have two copies. Deleting
+substitutes when ingests need their space: that removes acknowledged copies, and one large ingest is faster than the deletion.
+
+**Cost.** If the whole repair ends between 90% and 95%, ingests have that much less space than in 0.4.0. If it needs more, the remaining groups keep
+two copies until the worker returns or is decommissioned, or space is added. The sum is over the cluster, so with uneven racks a repair can start
+and stop at the 5%.
+
+**Tests.** `test_space_priorities.py`: `ingest_works_through_a_long_outage_of_one_of_four_racks`. `repair_planner_test.cpp`:
+`ALongOutageTakesTheHeadroomOnlyIfAllSubstitutesFit`, which replaces a test that required the disks to fill.

@@ -1,5 +1,6 @@
 """New records and jobs get disk space before substitute copies, surplus copies and quarantined files."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -241,3 +242,20 @@ def test_a_full_disk_keeps_its_quarantine_while_a_segment_has_no_copy_that_is_up
     assert not path.exists()
     (path.parents[1] / "filler").unlink()
     assert_dataset_equals(cluster, "t", tables)
+
+
+def test_ingest_works_through_a_long_outage_of_one_of_four_racks(start_cluster):
+    cluster = start_cluster(4, "64MiB", options=["--racks", 4])
+    worker_ids = cluster.list_process_ids("worker")
+    mount_small_disks(cluster, worker_ids, "64m")
+    while (used_share := measure_used_share(cluster, worker_ids)) < 0.75:
+        table = generate_rows(300_000 if used_share < 0.68 else 50_000, seed=len(cluster.commands))
+        ingest_rows(cluster, "t", table)
+        cluster.wait_until_healthy()
+    configure_storage(cluster, repair_grace_seconds=1)
+    kill_workers(cluster, worker_ids[3:])
+    with contextlib.suppress(TimeoutError):  # The outage is long after 12 s.
+        wait_until(lambda: measure_used_share(cluster, worker_ids[:3]) > 0.96, "the disks fill", timeout_seconds=25)
+    # 3.6% of each disk, which does not fit between half of the headroom and the reserve.
+    ingest_rows(cluster, "new", generate_rows(300_000, seed=0))
+    assert cluster.run_json("dataset", "describe", "new")["record_count"] == 300_000

@@ -104,6 +104,7 @@ void StorageService::State::update_disk_space() {
   disk_space.set_reports(list_disk_reports(membership.list_workers()), now);
   for (const auto& [purpose, event] : {std::pair(CopyPurpose::kJobOutput, "output_copies_deferred"),
                                        std::pair(CopyPurpose::kSubstitute, "substitute_copies_deferred"),
+                                       std::pair(CopyPurpose::kLongOutageSubstitute, "substitute_copies_deferred"),
                                        std::pair(CopyPurpose::kSameDomainSubstitute, "same_rack_copies_deferred")}) {
     if (!planner.take_space_shortage(purpose)) continue;
     if (now - std::exchange(shortage_times[purpose], now) >= kMinShortagePause) spdlog::info(event);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "storage/stored_segment.h"
 
@@ -9,6 +10,7 @@ namespace tercet {
 namespace {
 
 // Substitute copies leave these fractions of the capacity to ingest and jobs; see journal/disk-space-ledger.md.
+constexpr uint64_t kLongOutageHeadroomDivisor = 20;
 constexpr uint64_t kMinHeadroomDivisor = 10;
 constexpr uint64_t kHeadroomDivisor = 4;
 // New summaries leave this fraction more than kept ones, so that they do not cause their own deletion.
@@ -62,12 +64,31 @@ bool DiskSpaceLedger::has_space_for_copy(WorkerId worker, uint64_t size, CopyPur
   // A copy that restores a failure domain does not wait for jobs.
   if (purpose == CopyPurpose::kSubstitute) {
     min_free_bytes = std::max(min_free_bytes, file_system->get_capacity_bytes() / kMinHeadroomDivisor);
+  } else if (purpose == CopyPurpose::kLongOutageSubstitute) {
+    min_free_bytes = file_system->get_long_outage_headroom_bytes();
   } else {
     if (purpose == CopyPurpose::kSameDomainSubstitute)
       min_free_bytes = std::max(min_free_bytes, file_system->get_capacity_bytes() / kHeadroomDivisor);
     min_free_bytes += static_cast<uint64_t>(peak_demand_bytes_) / report_count_ * file_system->worker_count;
   }
   return min_free_bytes + file_system->copy_bytes + size <= file_system->free_bytes;
+}
+
+uint64_t DiskSpaceLedger::FileSystem::get_long_outage_headroom_bytes() const {
+  return std::max(get_disk_reserve_bytes(total_bytes), get_capacity_bytes() / kLongOutageHeadroomDivisor);
+}
+
+uint64_t DiskSpaceLedger::get_long_outage_space_bytes(std::span<const WorkerId> workers) const {
+  const std::scoped_lock lock(mutex_);
+  uint64_t space_bytes = 0;
+  std::set<const FileSystem*> counted_file_systems;
+  for (const WorkerId worker : workers) {
+    const FileSystem* file_system = find_file_system(worker);
+    if (file_system == nullptr || !counted_file_systems.insert(file_system).second) continue;
+    const uint64_t min_free_bytes = file_system->get_long_outage_headroom_bytes() + file_system->copy_bytes;
+    space_bytes += file_system->free_bytes - std::min(file_system->free_bytes, min_free_bytes);
+  }
+  return space_bytes;
 }
 
 void DiskSpaceLedger::reserve_copy(WorkerId worker, uint64_t size) {

@@ -28,6 +28,7 @@ enum class CopyPurpose : uint8_t {
   kRequired,              // For durability, a commit, a drain or the group's own worker. Only the worker checks it.
   kSubstitute,            // Replaces a copy on a worker that is down.
   kSameDomainSubstitute,  // A substitute that cannot restore the group's number of failure domains.
+  kLongOutageSubstitute,  // A substitute of either kind that may take half of the headroom.
   kJobOutput,             // The third copy of a job's stored output.
   kMove,                  // For balance.
 };
@@ -71,6 +72,8 @@ class DiskSpaceLedger {
   uint64_t get_headroom_bytes(WorkerId worker) const;
   // Returns true for a worker without a report.
   bool has_space_for_copy(WorkerId worker, uint64_t size, CopyPurpose purpose) const;
+  // Returns the space that copies for kLongOutageSubstitute may take, as a total over the file systems of `workers`.
+  uint64_t get_long_outage_space_bytes(std::span<const WorkerId> workers) const;
   void reserve_copy(WorkerId worker, uint64_t size);
   // The reservation ends kReportDelay after `now`.
   void release_copy(WorkerId worker, uint64_t size, Clock::time_point now);
@@ -101,6 +104,7 @@ class DiskSpaceLedger {
 
     // Excludes other programs' files, so that the headroom is in proportion on a shared disk.
     uint64_t get_capacity_bytes() const { return free_bytes + stored_bytes + summary_bytes; }
+    uint64_t get_long_outage_headroom_bytes() const;
   };
   struct WorkerAccount {
     FileSystem* file_system = nullptr;

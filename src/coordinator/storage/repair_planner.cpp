@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kGroupsPerPass = 10'000;
 // How long a group may depend on one domain while its other holders are down.
 constexpr Duration kMaxExposureDuration = 10s;
-// After an outage of this many grace periods, substitute copies take the headroom, as those of a decommission do.
+// After an outage of this many grace periods, substitute copies may take half of the headroom.
 constexpr int kLongOutageGraceCount = 12;
 // The same for those that cannot replace the lost rack, and would fill the other racks.
 constexpr Duration kLongDomainOutageDuration = 24h;
@@ -55,7 +55,8 @@ CopyPurpose RepairPlanner::get_copy_purpose(GroupId id, const GroupState& group,
     const auto is_long_outage = [&](const CopysetSlot& slot) {
       return replicas_.is_unavailable_for(replicas_.get_worker(slot.owner), long_outage_duration);
     };
-    if (!is_move && std::ranges::any_of(slots, is_long_outage)) return CopyPurpose::kRequired;
+    if (!is_move && do_all_substitutes_fit_ && std::ranges::any_of(slots, is_long_outage))
+      return CopyPurpose::kLongOutageSubstitute;
     return is_domain_lost ? CopyPurpose::kSameDomainSubstitute : CopyPurpose::kSubstitute;
   }
   if (is_move) return CopyPurpose::kMove;
@@ -64,9 +65,30 @@ CopyPurpose RepairPlanner::get_copy_purpose(GroupId id, const GroupState& group,
 
 bool RepairPlanner::check_copy_space(GroupId id, const GroupState& group, WorkerId target, bool is_move) {
   const CopyPurpose purpose = get_copy_purpose(id, group, target, is_move);
+  if (!is_move && purpose != CopyPurpose::kRequired && purpose != CopyPurpose::kJobOutput)
+    substitute_groups_.insert(id);
   if (disk_space_.has_space_for_copy(target, group.size, purpose)) return true;
   space_shortages_.insert(purpose);
   return false;
+}
+
+// A repair that cannot finish would take the space of ingests, and two more losses would still lose records.
+void RepairPlanner::update_substitute_demand() {
+  uint64_t demand_bytes = 0;
+  boost::unordered::erase_if(substitute_groups_, [&](GroupId id) {
+    const GroupState* group = replicas_.find_group(id);
+    if (group == nullptr || replicas_.is_replicated(*group, &StorageWorker::is_up) ||
+        (!group->copy_target && !replicas_.get_changed_groups().contains(id))) {
+      return true;
+    }
+    demand_bytes += group->size;
+    return false;
+  });
+  std::vector<WorkerId> targets;
+  for (const StorageWorker& worker : replicas_.get_workers() | std::views::values) {
+    if (worker.is_keeping_copies()) targets.push_back(worker.id);
+  }
+  do_all_substitutes_fit_ = demand_bytes > 0 && demand_bytes <= disk_space_.get_long_outage_space_bytes(targets);
 }
 
 bool RepairPlanner::plan_repairs() {
@@ -97,6 +119,7 @@ bool RepairPlanner::plan_repairs() {
 
 void RepairPlanner::retry_deferred_groups() {
   replicas_.get_changed_groups().merge(std::exchange(deferred_groups_, {}));
+  update_substitute_demand();
 }
 
 // A worker of the copyset that has been down since before this leader probably holds the older groups.

@@ -68,6 +68,7 @@ class RepairPlanner {
   CopyPurpose get_copy_purpose(GroupId id, const GroupState& group, WorkerId target, bool is_move) const;
   // Asks the ledger, and records a shortage.
   bool check_copy_space(GroupId id, const GroupState& group, WorkerId target, bool is_move);
+  void update_substitute_demand();
   bool queue_copy(GroupId id, GroupState& group, WorkerId target, CopyPriority priority);
   void remove_copy(WorkerId target, GroupId id);
 
@@ -79,6 +80,8 @@ class RepairPlanner {
   // As of each group's last examination, so an entry is outdated while its group is among the changed ones.
   boost::unordered_flat_map<GroupId, std::vector<WorkerId>> surplus_holders_;
   GroupSet deferred_groups_;
+  GroupSet substitute_groups_;  // Those whose substitute copy is queued or waits for space.
+  bool do_all_substitutes_fit_ = false;
   boost::unordered_flat_map<WorkerId, CopyQueue> copy_queues_;  // None is empty.
 };
 

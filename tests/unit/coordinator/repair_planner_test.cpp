@@ -193,18 +193,25 @@ TEST(RepairPlannerTest, RepairAfterARackOutageLeavesHeadroom) {
   }
 }
 
-TEST(RepairPlannerTest, ALongOutageTakesTheHeadroom) {
+TEST(RepairPlannerTest, ALongOutageTakesTheHeadroomOnlyIfAllSubstitutesFit) {
   for (const auto& [rack_count, duration] : {std::pair(3U, 24h), std::pair(4U, 2h)}) {
-    ModelCluster cluster(12, rack_count);
-    cluster.disk_bytes = 100 * kGiB;
-    cluster.add_groups(3, 4 * kGiB);
-    for (WorkerId id = 0; id < 12 / rack_count; ++id) cluster.set_state(id, WorkerState::kDown);
-    cluster.advance_time(15min);
-    cluster.skip_time(duration - 30min);
-    cluster.advance_time(5min);
-    EXPECT_LE(cluster.get_max_stored_bytes(), 90 * kGiB);
-    cluster.advance_time(20min);
-    EXPECT_GE(cluster.get_max_stored_bytes(), 96 * kGiB);
+    // The share of the remaining disks that all copies need.
+    for (const uint64_t required_percent : {93, 97, 105}) {
+      SCOPED_TRACE(testing::Message() << rack_count << " racks, " << required_percent << "%");
+      ModelCluster cluster(12, rack_count);
+      cluster.add_groups(12, kGiB);
+      cluster.disk_bytes = cluster.get_max_stored_bytes() * rack_count / (rack_count - 1) * 100 / required_percent;
+      for (WorkerId id = 0; id < 12 / rack_count; ++id) cluster.set_state(id, WorkerState::kDown);
+      cluster.advance_time(15min);
+      cluster.skip_time(duration - 30min);
+      cluster.advance_time(5min);
+      EXPECT_LE(cluster.get_max_stored_bytes(), cluster.disk_bytes * 90 / 100);
+      cluster.advance_time(20min);
+      if (required_percent < 95) {
+        EXPECT_THAT(cluster.list_up_holder_sets(), testing::Each(testing::SizeIs(3)));
+      }
+      EXPECT_LE(cluster.get_max_stored_bytes(), cluster.disk_bytes * (required_percent < 95 ? 95 : 90) / 100);
+    }
   }
 }
 
