@@ -7,6 +7,7 @@
 
 **Cause.** `list_paths` resolves `/var/lib/tercet` and the links in `data/`, but not `data` itself.
 
-**Test.** `test_the_host_backup_has_the_segments_of_a_linked_data_directory` in `tests/test_open_reader_finds.py`.
+**Fix.** It resolves `data` too, and `credentials`, which had the same fault. A linked `config` does not start. A linked `export` is no part of the
+cluster's state, and must not be erased.
 
-**Open.**
+**Test.** `test_backup_procedures.py`: `the_host_backup_restores_the_target_of_a_link`.

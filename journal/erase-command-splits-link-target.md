@@ -7,6 +7,7 @@
 
 **Cause.** `list_paths` and its callers split paths at spaces.
 
-**Test.** `test_the_erase_command_keeps_a_directory_that_a_link_target_starts_with` in `tests/test_open_reader_finds.py`.
+**Fix.** The paths are separated by NUL bytes and quoted, so spaces, newlines and wildcards are kept. The command also deleted `host-backup.tar` if
+that was on a listed disk or in `/var/lib/tercet`, which left no copy of the data. It now keeps files named `*.tar` or `*.tar.*`, and their parents.
 
-**Open.**
+**Tests.** `test_backup_procedures.py`: `the_erase_command_empties_only_the_target_of_a_link`, `the_erase_command_keeps_an_archive_in_a_listed_directory`.

@@ -1,5 +1,6 @@
 """The backup and restore commands of docs/operations.md, with several disks per worker, keep every record."""
 
+import json
 import os
 import re
 import shutil
@@ -28,6 +29,12 @@ def run_script(cluster, script):
     environment = cluster.environment | {"PATH": f"{TERCET_PROGRAM.parent}:{os.environ['PATH']}"}
     script = script.replace("/var/lib/tercet", str(cluster.cluster_directory))
     subprocess.run(["bash", "-ec", script], cwd=cluster.directory, env=environment, check=True)
+
+
+def erase_host(host):
+    scripts = read_documented_scripts()
+    function = re.match(r"list_paths.*?^}\n", scripts["host_backup"], re.DOTALL | re.MULTILINE)[0]
+    run_script(host, function + scripts["host_erase"])
 
 
 def ingest_tables(cluster):
@@ -138,9 +145,8 @@ def test_a_deployment_with_disks_restores(deployment, are_machines_replaced):
         for directory in directories:
             shutil.rmtree(directory)
     else:
-        function = re.match(r"list_paths.*?^}\n", scripts["host_backup"], re.DOTALL | re.MULTILINE)[0]
         for host in hosts:
-            run_script(host, function + scripts["host_erase"])
+            erase_host(host)
         assert not [path for directory in directories for path in directory.iterdir()]
     for host in hosts:
         run_script(host, scripts["host_restore"])
@@ -162,3 +168,53 @@ def test_listed_link_targets_stay_with_their_workers(deployment):
     assert disks == {worker_id: [(str(target), "up")] for worker_id, target in targets.items()}
     deployment.hosts[1].run_command("cluster", "stop", "worker-0")
     assert_dataset_equals(deployment, "t", TABLES)
+
+
+@pytest.mark.parametrize("name", ["data", "data/worker-0", "credentials"])
+def test_the_host_backup_restores_the_target_of_a_link(start_cluster, name):
+    cluster = start_cluster()
+    ingest_tables(cluster)
+    cluster.stop_cluster()
+    link = cluster.cluster_directory / name
+    target = link.rename(cluster.directory / "disk [2] *")
+    link.symlink_to(target)
+    run_script(cluster, read_documented_scripts()["host_backup"])
+    shutil.rmtree(target)
+    shutil.rmtree(cluster.cluster_directory)
+    run_script(cluster, read_documented_scripts()["host_restore"])
+    cluster.run_command("cluster", "up")
+    assert_dataset_equals(cluster, "t", TABLES)
+
+
+def create_host_files(tmp_path, disks):
+    host = Cluster(tmp_path)
+    for name in ("data", "config", "credentials"):
+        (host.cluster_directory / name).mkdir(parents=True)
+    (host.cluster_directory / "config/worker-0.json").write_text(json.dumps({"disks": disks}, indent=2))
+    return host
+
+
+@pytest.mark.parametrize("target_name", ["disk 2", "disk\n2", "disk*"])
+def test_the_erase_command_empties_only_the_target_of_a_link(tmp_path, target_name):
+    host = create_host_files(tmp_path, [str(tmp_path / "missing")])
+    for name in ("disk", target_name):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "file").touch()
+    (host.cluster_directory / "data/worker-0").symlink_to(tmp_path / target_name)
+    erase_host(host)
+    assert list(tmp_path.glob("*/file")) == [tmp_path / "disk/file"]
+
+
+@pytest.mark.parametrize("directory_name", ["disk", "disk/backups", "cluster"])
+def test_the_erase_command_keeps_an_archive_in_a_listed_directory(tmp_path, directory_name):
+    host = create_host_files(tmp_path, [str(tmp_path / "disk")])
+    for name in ("disk/backups", "disk/segments"):
+        (tmp_path / name).mkdir(parents=True)
+    segment_path = tmp_path / "disk/segments/1.segment"
+    segment_path.write_text("records")
+    scripts = read_documented_scripts()
+    run_script(host, f"cd {directory_name}\n" + scripts["host_backup"])
+    erase_host(host)
+    assert [path for path in tmp_path.rglob("*") if path.is_file()] == [tmp_path / directory_name / "host-backup.tar"]
+    run_script(host, f"cd {directory_name}\n" + scripts["host_restore"])
+    assert segment_path.read_text() == "records"
