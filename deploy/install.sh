@@ -56,7 +56,8 @@ for process_id in $process_ids; do
   else
     # The worker starts without any one disk, so it requires no mount, and no step may fail or wait for long.
     printf '[Unit]\nAfter=local-fs.target remote-fs.target\n[Service]\nExecStartPre=\n'
-    for disk in $cluster_directory/data/$process_id $disks; do
+    # If its data directory is a symbolic link, it keeps its mount table in ID.state.
+    for disk in $cluster_directory/data/$process_id{,.state} $disks; do
       echo "ExecStartPre=-+/usr/bin/timeout -s KILL 5 /usr/bin/install -d -m 700 -o tercet -g tercet $disk"
       echo "ReadWritePaths=-$disk"
     done

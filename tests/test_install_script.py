@@ -8,8 +8,9 @@ import subprocess
 import threading
 
 import pytest
-from support.cluster import Cluster
+from support.cluster import TERCET_PROGRAM, Cluster, wait_until
 from support.data import REPOSITORY_DIRECTORY
+from support.storage import generate_rows, ingest_rows
 
 USER_ID = 4321
 SYSTEMCTL_MOCK = """#!/bin/bash
@@ -152,3 +153,40 @@ def test_a_worker_can_write_to_its_disks_and_requires_none(deployment):
     drop_in = (host.unit_directory / "tercet@worker-1.service.d/mounts.conf").read_text()
     assert {"ReadWritePaths=-/mnt/a", "ReadWritePaths=-/mnt/b"} <= set(drop_in.splitlines())
     assert "RequiresMountsFor" not in drop_in
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_a_worker_stores_its_mount_table_with_only_the_writable_paths_of_its_unit(deployment, is_linked):
+    disks = [deployment.create_path() for _ in range(2)]
+    deployment.run_init(["1", f"2 disks={disks[0]},{disks[1]}"], "--memory", "64MiB")
+    installed_host = Host(deployment, 2)
+    installed_host.install_units()
+    drop_in = (installed_host.unit_directory / "tercet@worker-1.service.d/mounts.conf").read_text()
+    deployment.start_host(1)
+    directory = deployment.copy_host(2).cluster_directory
+    drop_in = drop_in.replace("/var/lib/tercet", str(directory))
+    (directory / "data").mkdir(exist_ok=True)
+    disks[0].mkdir(mode=0o700)
+    if is_linked:
+        (directory / "data/worker-1").symlink_to(disks[0])
+    for path in re.findall(r"^ExecStartPre=.* (/\S+)$", drop_in, re.MULTILINE):
+        os.makedirs(path, mode=0o700, exist_ok=True)
+    # The mounts of ProtectSystem=strict, for the host's directory.
+    commands = [f"mount --bind {directory} {directory}"]
+    commands += [f"mount --bind {path} {path}" for path in re.findall(r"^ReadWritePaths=-(.*)", drop_in, re.MULTILINE)]
+    commands += [f"mount -o remount,bind,ro {directory}"]
+    commands += [f"exec {TERCET_PROGRAM.with_name('tercet-server')} {directory}/config/worker-1.json"]
+    command = ["unshare", "--mount", "sh", "-c", " && ".join(commands)]
+    with subprocess.Popen(command, env=deployment.environment) as worker:
+        try:
+            wait_until(lambda: deployment.get_process("worker-1")["state"] == "up", "worker-1 is up")
+            ingest_rows(deployment, "t", generate_rows(100, seed=0))
+            expected_names = {"mount_table", "has_stored_copy"}
+
+            def list_own_file_names():
+                paths = [path for path in (directory / "data").iterdir() if not path.is_symlink()]
+                return {file_path.name for path in paths for file_path in path.glob("*")}
+
+            wait_until(lambda: expected_names <= list_own_file_names(), "the files are stored outside the disks")
+        finally:
+            worker.kill()

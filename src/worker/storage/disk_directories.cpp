@@ -121,7 +121,8 @@ Path find_mount_point(const Path& directory) {
 
 Path get_worker_file_path(const Path& data_directory, std::string_view name) {
   if (!fs::is_symlink(data_directory)) return data_directory / name;
-  return data_directory.parent_path() / format_text("{}-{}", name, data_directory.filename().string());
+  // deploy/install.sh creates this directory and makes it writable. Its parent is read-only under systemd.
+  return Path(data_directory).concat(".state") / name;
 }
 
 void prepare_empty_disk(const Path& directory, const MountTable& table, bool may_have_copies) {
