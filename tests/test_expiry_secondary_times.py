@@ -1,17 +1,14 @@
 """A bound on `end_time` or on a second timestamp column fails exactly if an expired record can pass it."""
 
-import shutil
-
 import numpy as np
 import pytest
+import test_open_registry_finds
 from independent import model
-from support.cluster import Cluster
 from support.data import build_table
+from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import DAY_MS, expire_before
-from test_upgrade import kill_migration
-from upgrade import create_disks_fixture
-from upgrade.archives import extract_archive
 
+unfinalized_cluster = test_open_registry_finds.unfinalized_cluster
 HOUR_MS = 3_600_000
 FIRST_DAY = 20_000
 WATERMARK = (FIRST_DAY + 2) * DAY_MS
@@ -104,14 +101,8 @@ def test_a_folding_affects_end_time_but_no_other_column(cluster):
     assert count_records(cluster, "folded", f"export_time < {WATERMARK}") == 1
 
 
-def test_a_cluster_that_is_not_finalized_expires_and_checks_bounds(request, tmp_path):
-    cluster = Cluster(tmp_path)
-    request.addfinalizer(cluster.close_cluster)
-    extract_archive(cluster, create_disks_fixture.get_archive_path("0.4.0"))
-    kill_migration(cluster, "metadata.before_cold_start")  # Creates certificates for the new addresses.
-    shutil.copyfile(tmp_path / "token", cluster.cluster_directory / "credentials/token")
-    cluster.run_command("cluster", "up")
-    cluster.wait_until_healthy()
+def test_a_cluster_that_is_not_finalized_expires_and_checks_bounds(unfinalized_cluster):
+    cluster = unfinalized_cluster
     end_times = ingest_flows(cluster, "flows", FIRST_DAY * DAY_MS + HOUR_MS * np.arange(32 * 24), 2 * HOUR_MS)
 
     def check_bounds(watermark):
@@ -129,3 +120,14 @@ def test_a_cluster_that_is_not_finalized_expires_and_checks_bounds(request, tmp_
     cluster.run_command("cluster", "finalize")
     expire_before(cluster, "flows", FIRST_DAY + 3)
     check_bounds(WATERMARK + DAY_MS)
+
+
+@mark_open_bug("before feature version 7, the times of skipped records are not stored")
+def test_a_bound_that_a_record_skipped_before_finalize_reaches_fails(unfinalized_cluster):
+    cluster = unfinalized_cluster
+    ingest_flows(cluster, "flows", [WATERMARK - DAY_MS, WATERMARK + 3 * DAY_MS], 1000)
+    expire_before(cluster, "flows", FIRST_DAY + 2)
+    ingest_flows(cluster, "flows", [WATERMARK - 1], 2 * DAY_MS)
+    report = run_job(cluster, "flows", where=f"end_time >= {WATERMARK + DAY_MS}")
+    with raise_as_bug():
+        assert report["state"] == "failed" or report["result"]["rows"] == [{"count": 2}]
