@@ -127,7 +127,7 @@ def test_a_bound_that_a_record_skipped_before_finalize_reaches_fails(unfinalized
     cluster = unfinalized_cluster
     ingest_flows(cluster, "flows", [WATERMARK - DAY_MS, WATERMARK + 3 * DAY_MS], 1000)
     expire_before(cluster, "flows", FIRST_DAY + 2)
-    ingest_flows(cluster, "flows", [WATERMARK - 1], 2 * DAY_MS)
+    ingest_flows(cluster, "flows", [WATERMARK - 1, WATERMARK], [2 * DAY_MS, 1000])
     report = run_job(cluster, "flows", where=f"end_time >= {WATERMARK + DAY_MS}")
     with raise_as_bug():
         assert report["state"] == "failed" or report["result"]["rows"] == [{"count": 2}]
