@@ -5,6 +5,7 @@
 #include "catalog/digest_name.h"
 #include "cli/files/ingest_digests.h"
 #include "cli/files/retractions.h"
+#include "cli/files/superseded_versions.h"
 #include "cli/files/version_history.h"
 #include "formats/input/input_paths.h"
 #include "record/checksum.h"
@@ -168,6 +169,7 @@ std::vector<RegistryMatch> list_stored_prefixes(const TrackedFile& file, std::sp
     check_file_is_new(file.make_view(version.added_column_count), version,
                       has_checksum(version, version.record_count - 1, version.checksum - version.last_record_checksum));
   }
+  remove_superseded_versions(matches, predecessors, registry);
   return matches;
 }
 

@@ -20,7 +20,8 @@ std::string describe_ingests(const FileVersion& version);
 bool may_start_with(const TrackedFile& file, const FileVersion& version);
 bool may_be_start_of(const TrackedFile& file, const FileVersion& longer_version);
 
-// Returns those of `predecessors` whose records are the first ones of `file`, in the same order.
+// Returns those of `predecessors` whose records are the first ones of `file`, in the same order, except superseded
+// ones.
 std::vector<RegistryMatch> list_stored_prefixes(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
                                                 const RegistryView& registry, const InputOptions& options);
 // Returns those of `checksums` that one of the first `record_count` records of `file` has.

@@ -136,6 +136,15 @@ std::vector<std::string> list_retraction_ids(const FileVersion& version, const R
   return ingest_ids;
 }
 
+std::optional<size_t> count_retractions(const FileVersion& version, const RegistryView& registry) {
+  const auto has_same_records = [&](RecordDigest digest) { return digest.checksum == version.checksum; };
+  const size_t count = std::ranges::count_if(read_log(version.added_column_count, registry), has_same_records) +
+                       list_cancelling_key_sets(version, registry).size() - 1;
+  if (count == 0 || count_retraction_files(registry) > version.retraction_count + kMaxLoggedFileCount)
+    return std::nullopt;
+  return count;
+}
+
 bool cancels_successor(const TrackedFile& file, const RegistryView& registry) {
   const RegistryMatch* previous = find_path_version(file, registry);
   for (size_t count = 0; count <= file.records.added_column_count; ++count) {

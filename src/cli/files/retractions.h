@@ -19,6 +19,9 @@ std::vector<std::string> list_retraction_ids(const FileVersion& version, const R
 inline bool is_retracted(const FileVersion& version, const RegistryView& registry) {
   return !list_retraction_ids(version, registry).empty();
 }
+// Returns how often exactly the records of `version` were retracted, including undone retractions, or nullopt if the
+// log may lack some.
+std::optional<size_t> count_retractions(const FileVersion& version, const RegistryView& registry);
 
 // Returns the live files of retractions that followed `version` and have its schema or a later one of `file`. The
 // `scattered_checksums` of each are those of some records that it cancels.

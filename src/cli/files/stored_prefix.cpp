@@ -8,11 +8,6 @@
 namespace tercet {
 namespace {
 
-bool have_same_origin(const FileVersion& left, const FileVersion& right) {
-  return (!left.path.empty() && left.path == right.path) ||
-         (left.inode_hash != 0 && left.inode_hash == right.inode_hash);
-}
-
 // Returns whether `file` can be what the file of one of `matches` has become, by growth, rotation or compression.
 bool may_continue_stored_file(const TrackedFile& file, std::span<const RegistryMatch> matches,
                               const RegistryView& registry) {
@@ -43,14 +38,15 @@ bool may_continue_stored_file(const TrackedFile& file, std::span<const RegistryM
   return !std::ranges::all_of(other_versions, is_accounted_for);
 }
 
-// Returns whether the files of retractions that cancel some first records of `file` have enough to cancel all of them.
+// Returns whether the files of retractions that cancel some first records of `file` have enough to cancel all of them,
+// besides `duplicate_record_count` that were stored twice.
 bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version, uint64_t record_count,
-                      RegistryView& registry, const InputOptions& options) {
+                      uint64_t duplicate_record_count, RegistryView& registry, const InputOptions& options) {
   std::vector<FileVersion> retractions = fetch_later_retractions(first_version, file, registry);
   const auto has_enough_records = [&] {
     uint64_t count = 0;
     for (const FileVersion& version : retractions) count += version.record_count - version.omitted_record_count;
-    return count >= record_count;
+    return count >= record_count + duplicate_record_count;
   };
   if (!has_enough_records()) return false;
   std::map<uint32_t, std::set<uint64_t>> checksums;  // By added_column_count.
@@ -85,11 +81,23 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
   const std::set<uint64_t> matched_checksums(std::from_range, matches | std::views::transform([](const auto& match) {
                                                                 return match.version.value().checksum;
                                                               }));
+  std::map<uint64_t, std::vector<const FileVersion*>> retracted_versions;  // By checksum.
+  const FileVersion* cancelled_duplicate = nullptr;  // Its records were stored more often than they were retracted.
+  const auto is_version_cancelled = [&](const FileVersion& version) {
+    if (!is_retracted(version, registry)) return false;
+    std::vector<const FileVersion*>& duplicates = retracted_versions[version.checksum];
+    duplicates.push_back(&version);
+    if (version.is_appended || !matched_checksums.contains(version.checksum)) return true;
+    const std::optional<size_t> retraction_count = count_retractions(*duplicates.front(), registry);
+    if (!retraction_count || duplicates.size() <= *retraction_count) return true;
+    cancelled_duplicate = duplicates.front();
+    return false;
+  };
   for (const RegistryMatch& match : predecessors) {
     const FileVersion& version = match.version.value();
     const bool is_matched = matched_checksums.contains(version.checksum);
     if (is_copy_version(version)) continue;
-    if (!match.is_undone && is_retracted(version, registry)) {
+    if (!match.is_undone && is_version_cancelled(version)) {
       // The retraction of a grown file also cancels its earlier versions, with which `file` may still start.
       std::erase_if(live_versions, [&](const FileVersion* live) {
         const bool is_cancelled = live->record_count <= version.record_count &&
@@ -125,7 +133,10 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
   }
   if (end_index < prefix.version.record_count)
     prefix.removed_ranges.emplace_back(end_index, prefix.version.record_count);
-  if (prefix.removed_ranges.empty() && may_be_retracted(file, *first_version, end_index, registry, options)) {
+  if (cancelled_duplicate != nullptr) first_version = cancelled_duplicate;
+  const uint64_t duplicate_record_count = cancelled_duplicate == nullptr ? 0 : cancelled_duplicate->record_count;
+  if (prefix.removed_ranges.empty() &&
+      may_be_retracted(file, *first_version, end_index, duplicate_record_count, registry, options)) {
     prefix.removed_ranges.emplace_back(0, end_index);
     prefix.is_removal_exact = false;
     prefix.is_retracted = true;

@@ -1,6 +1,7 @@
 #include "cli/files/version_history.h"
 
 #include "base/failpoint.h"
+#include "cli/files/file_comparison.h"
 #include "cli/files/retractions.h"
 
 namespace tercet {
@@ -42,11 +43,43 @@ void fetch_view_keys(std::span<const TrackedFile> files, RegistryView& registry,
   registry.fetch_entries(std::vector(std::from_range, keys));
 }
 
-FileVersion make_copy_version(const TrackedFile& file, const std::string& ingest_id) {
-  FileVersion version = file.make_version(ingest_id);
-  version.is_appended = true;
-  version.omitted_record_count = version.record_count;
+FileVersion make_copy_version(const TrackedFile& file, const FileVersion& original) {
+  FileVersion version = file.make_version(original.ingest_id);
+  version.status_hash = 0;  // Feature version 6 has this field too.
+  version.is_appended = original.is_appended;
+  version.omitted_record_count = original.omitted_record_count;
+  version.is_last_record_complete |= original.is_last_record_complete;
   return version;
+}
+
+// Returns the key under which release 0.4.0 finds `version`, which has the first record of `file`.
+RegistryKey make_sample_key(TrackedFile file, const FileVersion& version) {
+  const uint64_t complete_count = version.record_count - (version.is_last_record_complete ? 0 : 1);
+  const size_t sample_count = std::bit_width(std::max<uint64_t>(complete_count, 1) - 1);
+  file.records.samples.assign_range(version.record_samples | std::views::take(sample_count));
+  return file.list_sample_keys().back();
+}
+
+// Returns the versions with the first record of `view`, the oldest first.
+std::vector<const RegistryMatch*> list_history(const TrackedFile& view, const RegistryView& registry) {
+  const RegistryMatch* latest = registry.find_entry(view.make_first_record_key());
+  if (latest == nullptr) return {};
+  std::vector<const RegistryMatch*> history;
+  const uint64_t first_checksum = view.records.first_checksum;
+  for (const uint64_t index : std::views::iota(uint64_t{0}, get_history_size(first_checksum, registry))) {
+    if (const RegistryMatch* match = registry.find_entry(make_history_key(first_checksum, index)))
+      history.push_back(match);
+  }
+  history.push_back(latest);
+  for (const RegistryKey& key : view.list_sample_keys() | std::views::reverse) {
+    const RegistryMatch* match = registry.find_entry(key);
+    const auto is_same_version = [&](const RegistryMatch* other) {
+      const FileVersion &left = match->version.value(), &right = other->version.value();
+      return left.checksum == right.checksum && left.ingest_id == right.ingest_id && left.path == right.path;
+    };
+    if (match != nullptr && std::ranges::none_of(history, is_same_version)) history.insert(history.begin(), match);
+  }
+  return history;
 }
 
 }  // namespace
@@ -66,11 +99,18 @@ void fetch_versions(std::span<const TrackedFile> files, RegistryView& registry, 
     keys.insert_range(view.list_sample_keys());
   });
   if (!includes_history) return;
+  std::set<uint64_t> first_checksums;
   fetch_view_keys(files, registry, [&](const TrackedFile& view, std::set<RegistryKey>& keys) {
     const uint64_t first_checksum = view.records.first_checksum;
+    if (!first_checksums.insert(first_checksum).second) return;
     for (uint64_t index = get_history_size(first_checksum, registry); index-- > 0;)
       keys.insert(make_history_key(first_checksum, index));
   });
+}
+
+bool have_same_origin(const FileVersion& left, const FileVersion& right) {
+  return (!left.path.empty() && left.path == right.path) ||
+         (left.inode_hash != 0 && left.inode_hash == right.inode_hash);
 }
 
 bool is_local_version(const FileVersion& version, const TrackedFile& file, const std::string& path) {
@@ -96,18 +136,22 @@ std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const Regi
     if (match != nullptr && match->version.value().added_column_count <= file.records.added_column_count)
       matches.push_back(*match);
   };
+  const RegistryMatch* path_match = find_path_version(file, registry);
+  bool may_have_prefix = false;  // If so, any later appended version may have superseded or cancelled it.
   const auto add_similar_files = [&](const TrackedFile& view) {
-    const RegistryMatch* latest = registry.find_entry(view.make_first_record_key());
-    if (latest == nullptr) return;
-    for (const RegistryKey& key : view.list_sample_keys()) add_match(registry.find_entry(key));
-    const uint64_t first_checksum = view.records.first_checksum;
-    for (const uint64_t index : std::views::iota(uint64_t{0}, get_history_size(first_checksum, registry)))
-      add_match(registry.find_entry(make_history_key(first_checksum, index)));
-    add_match(latest);
+    const std::vector<const RegistryMatch*> history = list_history(view, registry);
+    for (const RegistryMatch* match : history) {
+      const FileVersion& version = match->version.value();
+      const bool may_be_prefix = may_start_with(file, version);
+      may_have_prefix |= may_be_prefix;
+      if (may_be_prefix || may_be_start_of(file, version) || (may_have_prefix && version.is_appended) ||
+          match == history.back() || version.checksum == view.records.checksum ||
+          (path_match != nullptr && version.checksum == path_match->version.value().checksum))
+        add_match(match);
+    }
   };
   std::ranges::for_each(file.list_earlier_views(), add_similar_files);
   add_similar_files(file);
-  const RegistryMatch* path_match = find_path_version(file, registry);
   const auto get_checksum = [](const RegistryMatch& match) { return match.version.value().checksum; };
   if (path_match != nullptr && !std::ranges::contains(matches, get_checksum(*path_match), get_checksum)) {
     const auto similar_count = std::ssize(matches);
@@ -118,9 +162,7 @@ std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const Regi
 }
 
 bool may_have_live_records(const RegistryMatch* match) {
-  if (match == nullptr) return false;
-  const FileVersion& version = match->version.value();
-  return !match->is_undone || (version.is_appended && !is_copy_version(version));
+  return match != nullptr && (!match->is_undone || match->version.value().is_appended);
 }
 
 std::vector<RegistryKey> list_guard_keys(const TrackedFile& file, const RegistryView& registry) {
@@ -137,7 +179,13 @@ const FileVersion* RegistryUpdate::find_latest_version(const TrackedFile& file) 
 }
 
 void RegistryUpdate::set_latest_version(const TrackedFile& file, FileVersion version) {
-  if (const FileVersion* latest = find_latest_version(file)) append_to_history(*latest);
+  if (const FileVersion* latest = find_latest_version(file)) {
+    const FileVersion displaced = *latest;
+    append_to_history(displaced);
+    if (get_cluster_feature_version() < 7 && displaced.checksum != file.stored_checksum &&
+        displaced.checksum != version.checksum)
+      entries_.push_back({make_sample_key(file, displaced), displaced});
+  }
   latest_indexes_[file.records.first_checksum] = entries_.size();
   entries_.push_back({file.make_first_record_key(), std::move(version)});
 }
@@ -167,11 +215,11 @@ void RegistryUpdate::add_stored_file(const TrackedFile& file, const std::string&
   FileVersion version = file.make_version(ingest_id);
   version.retraction_count = count_retraction_files(registry_);
   add_path_entry(file, version);
-  set_latest_version(file, std::move(version));
+  set_latest_version(file, version);
   for (const TrackedFile& copy : file.copies) {
     add_identity_entries(copy);
     const bool has_same_start = copy.records.first_checksum == file.records.first_checksum;
-    const FileVersion copy_version = has_same_start ? make_copy_version(copy, ingest_id) : copy.make_version(ingest_id);
+    const FileVersion copy_version = has_same_start ? make_copy_version(copy, version) : copy.make_version(ingest_id);
     add_path_entry(copy, copy_version);
     has_same_start ? append_to_history(copy_version) : set_latest_version(copy, copy_version);
   }
@@ -187,7 +235,7 @@ void RegistryUpdate::add_skipped_file(const TrackedFile& file, const std::string
       continue;
     is_listed |= stored->path == version.path && stored->sample_hash == version.sample_hash &&
                  is_local_version(*stored, file, stored->path);
-    version = make_copy_version(file, stored->ingest_id);
+    version = make_copy_version(file, *stored);
   }
   // A version at this path with the same first record may be a longer one of this file.
   const RegistryMatch* previous = find_path_version(file, registry_);

@@ -19,11 +19,13 @@ bool is_unchanged_at_own_path(const FileVersion& version);
 // Returns the last version that was stored from the path of `file` on its host, or null.
 const RegistryMatch* find_path_version(const TrackedFile& file, const RegistryView& registry);
 // Returns the versions from which `file` may have grown, the oldest first: that at its path, and those that start as it
-// does.
+// does. It omits most versions that share only the first record.
 std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const RegistryView& registry);
 
-// Such a version describes a skipped file, and `ingest_id` is that of the original.
-inline bool is_copy_version(const FileVersion& version) { return version.omitted_record_count == version.record_count; }
+// Such a version describes a skipped file. `ingest_id`, `is_appended` and `omitted_record_count` are the original's.
+inline bool is_copy_version(const FileVersion& version) { return version.status_hash == 0; }
+// Compares the paths and the inodes.
+bool have_same_origin(const FileVersion& left, const FileVersion& right);
 // Is also true if earlier ingests than the undone one have stored some.
 bool may_have_live_records(const RegistryMatch* match);
 

@@ -1,0 +1,72 @@
+#include "cli/files/superseded_versions.h"
+
+#include "cli/files/retractions.h"
+#include "cli/files/version_history.h"
+
+namespace tercet {
+namespace {
+
+// Compares the counts and the sampled records.
+bool may_continue_version(const FileVersion& appended, const FileVersion& earlier) {
+  if (appended.omitted_record_count == 0 ? earlier.record_count >= appended.record_count
+                                         : earlier.record_count != appended.omitted_record_count)
+    return false;
+  if (appended.added_column_count != earlier.added_column_count) return have_same_origin(appended, earlier);
+  const size_t sample_count = std::bit_width(earlier.record_count - 1);
+  return appended.first_record_checksum == earlier.first_record_checksum &&
+         std::ranges::equal(appended.record_samples | std::views::take(sample_count),
+                            earlier.record_samples | std::views::take(sample_count));
+}
+
+// Returns the one of `earlier_matches` whose records the ingest of `appended` omitted, or null if that is ambiguous.
+const FileVersion* find_continued_version(const FileVersion& appended, std::span<const RegistryMatch> earlier_matches) {
+  const FileVersion* continued = nullptr;
+  bool is_ambiguous = false;
+  for (const RegistryMatch& match : earlier_matches | std::views::reverse) {
+    const FileVersion& version = match.version.value();
+    if (!may_continue_version(appended, version)) continue;
+    if (have_same_origin(appended, version) &&
+        (continued == nullptr || continued->record_count <= version.record_count))
+      return &version;
+    if (is_copy_version(version)) continue;
+    if (continued == nullptr) continued = &version;
+    is_ambiguous |= continued->record_count == version.record_count && continued->checksum != version.checksum;
+  }
+  return is_ambiguous ? nullptr : continued;
+}
+
+}  // namespace
+
+void remove_superseded_versions(std::vector<RegistryMatch>& matches, std::span<const RegistryMatch> predecessors,
+                                const RegistryView& registry) {
+  if (matches.empty()) return;
+  const auto get_checksum = [](const RegistryMatch& match) { return match.version.value().checksum; };
+  const std::set<uint64_t> matched_checksums(std::from_range, matches | std::views::transform(get_checksum));
+  std::set<uint64_t> current_checksums;
+  std::set<uint64_t> omitted_counts;  // Of the current versions, which depend on the versions with these counts.
+  std::vector<bool> are_superseded(predecessors.size());
+  for (size_t index = predecessors.size(); index-- > 0;) {
+    const FileVersion& version = predecessors[index].version.value();
+    if (matched_checksums.contains(version.checksum) &&
+        (!are_superseded[index] || omitted_counts.contains(version.record_count)))
+      current_checksums.insert(version.checksum);
+    if (current_checksums.contains(version.checksum)) {
+      omitted_counts.insert(version.omitted_record_count);
+      continue;
+    }
+    // After an undo or a retraction, the file may have been corrected.
+    if (!version.is_appended || is_copy_version(version) || predecessors[index].is_undone ||
+        is_retracted(version, registry))
+      continue;
+    const FileVersion* continued = find_continued_version(version, predecessors.first(index));
+    if (continued == nullptr || !matched_checksums.contains(continued->checksum)) continue;
+    for (const auto& [earlier_index, match] : std::views::enumerate(predecessors.first(index))) {
+      const FileVersion& earlier = match.version.value();
+      if (earlier.checksum == continued->checksum && (&earlier == continued || have_same_origin(earlier, *continued)))
+        are_superseded[earlier_index] = true;
+    }
+  }
+  std::erase_if(matches, [&](const RegistryMatch& match) { return !current_checksums.contains(get_checksum(match)); });
+}
+
+}  // namespace tercet

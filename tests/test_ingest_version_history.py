@@ -1,0 +1,103 @@
+"""The earlier versions and the copies of a stored file neither omit nor duplicate the rows of a later file."""
+
+import gzip
+
+import pytest
+from test_ingest import ingest_within_memory_limit
+from test_ingest_skip_stored import Spool
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster()
+
+
+@pytest.fixture
+def spool(cluster):
+    return Spool(cluster)
+
+
+def rename_file(spool, name, new_name):
+    (spool.directory / name).rename(spool.directory / new_name)
+
+
+def test_a_grown_log_is_rotated_onto_the_path_of_an_earlier_log(spool):
+    for first_value in (11, 21):
+        spool.write_file("log.csv", [0, *range(first_value, first_value + 2)])
+        spool.store_new("--store-rewritten")
+        spool.write_file("log.csv", [0, *range(first_value, first_value + 4)])
+        if first_value == 21:
+            rename_file(spool, "log-1.csv", "log-2.csv")
+        rename_file(spool, "log.csv", "log-1.csv")
+        spool.store_new("--store-rewritten")
+    assert spool.read_values() == [0, 0, 11, 12, 13, 14, 21, 22, 23, 24]
+
+
+def test_a_new_log_starts_with_an_early_version_of_another(spool):
+    spool.write_file("log.csv", [7, 8])
+    spool.store_new()
+    for day, values in enumerate([[7, 8, 9, 10], [20, 21], [7, 8, 30, 31, 32]]):
+        spool.write_file("log.csv", values)
+        spool.store_new()
+        rename_file(spool, "log.csv", f"log-{day}.csv")
+    assert spool.read_values() == [7, 7, 8, 8, 9, 10, 20, 21, 30, 31, 32]
+
+
+@pytest.mark.parametrize("grown_name", ["log.csv", "log-1.csv", "log-1.csv.gz"])
+def test_a_new_log_starts_with_several_superseded_versions(spool, grown_name):
+    for values in ([7], [7, 8]):
+        spool.write_file("log.csv", values)
+        spool.store_new()
+    (spool.directory / "log.csv").unlink()
+    spool.write_file(grown_name, [7, 8, 9, 10])
+    spool.store_new()
+    spool.write_file("other.csv", [7, 8, 30, 31])
+    assert spool.store_new() == (4, 1)
+    spool.write_file("other.csv", [7, 8, 30, 31, 32])
+    assert spool.store_new() == (1, 1)
+    assert spool.read_values() == [7, 7, 8, 8, 9, 10, 30, 31, 32]
+
+
+def test_a_copy_grows_after_its_original_grew_into_other_rows(spool):
+    for name, values in (("a.csv", [1]), ("a.csv", [1, 2]), ("b.csv", [1, 2]), ("a.csv", [1, 2, 3])):
+        spool.write_file(name, values)
+        spool.store_new()
+    spool.write_file("b.csv", [1, 2, 4, 5])
+    spool.store_new()
+    assert spool.read_values() == [1, 2, 3, 4, 5]
+
+
+@pytest.mark.parametrize("removal", ["replace", "undo"])
+def test_a_rotated_log_that_two_batches_stored_is_corrected(spool, removal):
+    spool.write_file("log.csv", [1, 2, 3])
+    spool.store_new()
+    spool.write_file("log.csv", [1, 2, 3, 4, 5])
+    spool.store_new("--batch-id", "last")
+    rename_file(spool, "log.csv", "log-1.csv")
+    spool.store_new()
+    spool.write_file("log-1.csv", [1, 9, 3, 4, 5])
+    if removal == "undo":
+        spool.cluster.run_command("dataset", "undo", spool.dataset, "last")
+        assert "still has records" in spool.get_error("--skip-stored")
+    else:
+        assert "nothing is stored" in spool.get_error("--replace", "last")
+    assert spool.read_values() == ([1, 2, 3] if removal == "undo" else [1, 2, 3, 4, 5])
+
+
+def test_files_with_a_common_first_row_need_little_memory(spool):
+    for index in range(1, 1501):
+        spool.write_file(f"{index}.csv", [0, *range(10 * index + 1, 10 * index + 9)])
+        if index == 1000:
+            spool.store_new()
+    ingest_within_memory_limit(spool.cluster, spool.dataset, spool.directory, "--skip-stored", limit_bytes=150 << 20)
+
+
+def test_a_file_differs_from_a_compressed_one_in_its_last_row(spool):
+    path = spool.write_file("a.csv", [7, 1])
+    spool.store_new()
+    path.with_suffix(".csv.gz").write_bytes(gzip.compress(path.read_bytes()))
+    path.unlink()
+    spool.store_new()
+    spool.write_file("b.csv", [7, 2, 3])
+    spool.store_new()
+    assert spool.read_values() == [1, 2, 3, 7, 7]
