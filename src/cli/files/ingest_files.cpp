@@ -122,7 +122,7 @@ class IngestAttempt {
     }
   }
 
-  IngestProvenance describe_provenance(const RegistryView& registry) {
+  IngestProvenance describe_provenance(RegistryView& registry) {
     IngestProvenance provenance{.files = list_digests(selection_.files),
                                 .timezone = selection_.options.values.timezone};
     for (const auto& [id, name] : outcome_.report.exporter_names | std::views::take(kMaxReportedExporterCount))
@@ -130,6 +130,12 @@ class IngestAttempt {
     provenance.registry_entries =
         list_new_entries(selection_.files, registry, outcome_.batch_id, request_.skips_stored_files);
     if (has_device_names()) provenance.registry_entries->push_back({.key = make_device_names_key()});
+    if (has_batch_id()) {
+      // The version limits the undo of a forgotten ingest with this ID to the earlier entries.
+      const RegistryKey key = make_undo_key(outcome_.batch_id);
+      registry.fetch_entries({&key, 1});
+      if (registry.find_entry(key) != nullptr) provenance.registry_entries->push_back({key, FileVersion()});
+    }
     return provenance;
   }
 
@@ -164,7 +170,7 @@ class IngestAttempt {
                            return file.status ? file.status->modification_time : INT64_MAX;
                          }));
     conditions.earlier_checksums = list_earlier_checksums(selection_.files);
-    const auto commit_batch = [&](const RegistryView& registry) {
+    const auto commit_batch = [&](RegistryView& registry) {
       conditions.guard = make_guard(registry);
       return session.commit_batch(describe_provenance(registry), conditions);
     };

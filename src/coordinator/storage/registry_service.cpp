@@ -4,6 +4,19 @@
 #include "coordinator/storage/ingest_rules.h"
 
 namespace tercet {
+namespace {
+
+// Returns the change index below which the versions with `ingest_id` are undone.
+uint64_t find_undo_limit(IngestLookup& lookup, const std::string& ingest_id) {
+  if (const std::optional<IndexEntry> ingest = lookup.find_ingest(ingest_id))
+    return std::get<IngestRecord>(ingest->second.content).is_undone ? UINT64_MAX : 0;
+  const std::optional<IndexValue> undo = lookup.find_registry_entry(make_undo_key(ingest_id));
+  if (!undo) return 0;
+  // An ingest that reuses the ID rewrites the entry with a version.
+  return std::get<RegistryValue>(undo->content).version ? undo->change_index : UINT64_MAX;
+}
+
+}  // namespace
 
 ReadRegistryRequest::Response RegistryService::read_entries(const ReadRegistryRequest& request) {
   check_input(request.keys.size() + request.digests.size() <= kMaxRegistryRequestSize,
@@ -17,7 +30,7 @@ ReadRegistryRequest::Response RegistryService::read_entries(const ReadRegistryRe
   IngestLookup lookup(index_, lock, request.dataset);
   lookup.expect_lookups(request.keys, request.digests);
   uint64_t last_change_index = 0;
-  std::map<std::string, bool> are_undone;  // By ingest ID.
+  std::map<std::string, uint64_t> undo_limits;  // By ingest ID.
   for (const RegistryKey& key : request.keys) {
     const std::optional<IndexValue> value = lookup.find_registry_entry(key);
     if (!value) continue;
@@ -25,13 +38,9 @@ ReadRegistryRequest::Response RegistryService::read_entries(const ReadRegistryRe
     RegistryMatch& match = response.matches[key] = {.version = std::get<RegistryValue>(value->content).version};
     if (!match.version || match.version->ingest_id.empty()) continue;
     const std::string& ingest_id = match.version->ingest_id;
-    const auto [undo_state, is_new] = are_undone.try_emplace(ingest_id);
-    if (is_new) {
-      const std::optional<IndexEntry> ingest = lookup.find_ingest(ingest_id);
-      undo_state->second = ingest ? std::get<IngestRecord>(ingest->second.content).is_undone
-                                  : lookup.find_registry_entry(make_undo_key(ingest_id)).has_value();
-    }
-    match.is_undone = undo_state->second;
+    const auto [undo_limit, is_new] = undo_limits.try_emplace(ingest_id);
+    if (is_new) undo_limit->second = find_undo_limit(lookup, ingest_id);
+    match.is_undone = value->change_index < undo_limit->second;
   }
   for (uint32_t index = 0; index < request.digests.size(); ++index) {
     const std::optional<IndexValue> value = lookup.find_file(request.digests[index]);
