@@ -328,9 +328,16 @@ class LogWriter:
             path, content = self.unfinished_copies.popitem()
             path.write_bytes(content)
 
-    def change_files(self, step):
-        values = itertools.islice(self.counter, self.generator.choice([1, 3, 2000]))
+    def buffer_values(self, count):
+        values = itertools.islice(self.counter, count)
         self.buffer += "".join(f'{{"n": {value}, "time": "1970-01-0{1 + value % 2}"}}\n' for value in values).encode()
+
+    def append_values(self, count):
+        self.buffer_values(count)
+        self.write_buffer()
+
+    def change_files(self, step):
+        self.buffer_values(self.generator.choice([1, 3, 2000]))
         action = self.generator.choice(["append", "cut", "rename", "truncate", "compress", "copy", "deliver", "touch"])
         if action == "cut":
             self.write_buffer(self.generator.randrange(len(self.buffer)))
@@ -392,15 +399,23 @@ def test_overlapping_ingests_of_a_changing_spool_store_each_record_once_despite_
             cluster.start_process(process_id)
         if step == 30:
             store_finished_files()
-            for writer in writers:  # A log that grows after an undo of its rows is refused.
-                if writer.path.exists():
-                    writer.rotated_paths.append(writer.path.rename(writer.path.with_stem(f"{writer.path.stem}-undo")))
+            for writer in writers:
+                writer.append_values(2)
+            last_id = spool.run_ingest(*options)["batch_id"]
             expire_before(cluster, spool.dataset, 1)  # The even values.
             undone_id = max(filter(None, acknowledged_counts), key=acknowledged_counts.get)
             values = spool.read_values()
-            cluster.run_command("dataset", "undo", spool.dataset, undone_id)
+            for batch_id in (undone_id, last_id):
+                cluster.run_command("dataset", "undo", spool.dataset, batch_id)
             undone_values = set(values) - set(spool.read_values())
             assert len(set(values)) == len(values)
+            for writer in writers:  # A log that grows after an undo is refused until its stored rows are deleted.
+                stored_content = writer.path.read_bytes()
+                writer.append_values(2)
+                error = spool.get_error(*options)
+                assert str(writer.path) in error and "undone" in error
+                assert f" {len(stored_content.splitlines())} records" in error
+                writer.path.write_bytes(writer.path.read_bytes().removeprefix(stored_content))
         while len(processes) > step % 4:
             finish_oldest_ingest()
     store_finished_files()
