@@ -8,6 +8,7 @@ MiB.
 **Cause.** `list_predecessors` copies all versions with that first record for each file, and `find_predecessor_retractions` keeps
 the copies of up to 4,096 files.
 
-**Test.** `open_registry_finds: files_with_a_common_first_row_need_little_memory`.
+**Fix.** The list is resolved once per first record, and `list_predecessors` copies only the versions that the samples allow. Each
+file still scans the list's samples.
 
-**Open.**
+**Test.** `ingest_version_history: files_with_a_common_first_row_need_little_memory`.

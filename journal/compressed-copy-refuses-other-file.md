@@ -7,6 +7,6 @@ changed one. Release 0.4.0 stores it.
 
 **Cause.** The version of a compressed copy has `is_last_record_complete` false, although that of its original is true.
 
-**Test.** `open_registry_finds: a_file_differs_from_a_compressed_one_in_its_last_row`.
+**Fix.** The last record of a copy is complete if that of its original is.
 
-**Open.**
+**Test.** `ingest_version_history: a_file_differs_from_a_compressed_one_in_its_last_row`.

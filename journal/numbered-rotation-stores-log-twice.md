@@ -8,6 +8,6 @@ full, with exit status 0 and no note. Release 0.4.0 stores only its new rows.
 **Cause.** `find_stored_prefix` discards the prefix if the previous version at the path is longer and has the same first record,
 even if the prefix was stored from another path.
 
-**Test.** `open_registry_finds: a_grown_log_is_rotated_onto_the_path_of_an_earlier_log`.
+**Fix.** The prefix is discarded only if it was stored from the file's own path.
 
-**Open.**
+**Test.** `ingest_version_history: a_grown_log_is_rotated_onto_the_path_of_an_earlier_log`.

@@ -7,7 +7,6 @@ client of 0.4.0 stores it in full with exit status 0, also after the servers wen
 
 **Cause.** A displaced version moves only to the numbered list. Release 0.4.0 reads only the sample keys.
 
-**Test.** `open_registry_finds: the_previous_client_recognizes_a_rotated_log_before_finalize`. It is skipped unless
-`TERCET_PREVIOUS_BIN` is the CLI of 0.4.0.
+**Fix.** Below feature version 7, a displaced version is also written to its sample key, as 0.4.0 does. That costs one more entry.
 
-**Open.**
+**Test.** `ingest_before_finalize: a_displaced_version_has_the_sample_key_of_the_previous_release`.

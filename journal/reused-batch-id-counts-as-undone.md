@@ -7,6 +7,8 @@ its rows were undone, and the advised ingest stores them twice. Release 0.4.0 st
 
 **Cause.** `make_undo_key` depends only on the ID, and a later ingest with that ID does not clear the entry.
 
-**Test.** `open_registry_finds: a_file_grows_after_its_reused_batch_id_is_forgotten`.
+**Fix.** An ingest that reuses the ID rewrites the undo entry with a version, and the leader then applies the undo only to older
+entries. An ingest with `--batch-id` makes one more lookup. The undo's own change index is no limit, since a version is written
+again when a later one displaces it. An undone version that is displaced after the reuse counts as live, as in 0.4.0.
 
-**Open.**
+**Test.** `ingest_repeated_batches: a_file_grows_after_its_reused_batch_id_is_forgotten`.

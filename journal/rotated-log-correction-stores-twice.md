@@ -8,6 +8,6 @@ file.
 
 **Cause.** `make_copy_version` overwrites `is_appended`, and `may_have_live_records` and `check_replaced_files` exempt copies.
 
-**Test.** `open_registry_finds: a_rotated_log_that_two_batches_stored_is_corrected`.
+**Fix.** A copy keeps its original's `is_appended` and `omitted_record_count`, and neither function exempts it.
 
-**Open.**
+**Test.** `ingest_version_history: a_rotated_log_that_two_batches_stored_is_corrected`.

@@ -8,6 +8,8 @@ exit status 0, and without a note if it has the path of that log. Release 0.4.0 
 **Cause.** The history keeps superseded versions. `may_continue_stored_file` sees only the matching ones, and so ignores that the
 stored file grew into other rows.
 
-**Test.** `open_registry_finds: a_new_log_starts_with_an_early_version_of_another`.
+**Fix.** `remove_superseded_versions` drops a matching version that a live, non-matching version continued, and likewise its
+ancestors. A recorded copy that has not grown keeps it. Before `cluster finalize` there are no inodes, so a renamed file counts as
+such a copy.
 
-**Open.**
+**Test.** `ingest_version_history: a_new_log_starts_with_an_early_version_of_another`, `a_new_log_starts_with_several_superseded_versions`, `a_copy_grows_after_its_original_grew_into_other_rows`.

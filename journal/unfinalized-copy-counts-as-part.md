@@ -8,6 +8,6 @@ Release 0.4.0 stores it.
 **Cause.** `take_entries` sets `omitted_record_count` to 0 below feature version 7, so `is_copy_version` is false while
 `is_appended` is true.
 
-**Test.** `open_registry_finds: a_rotated_file_is_stored_again_after_its_undo_before_finalize`.
+**Fix.** A copy is marked by a `status_hash` of 0, which feature version 6 stores too, and keeps its original's `is_appended`.
 
-**Open.**
+**Test.** `ingest_before_finalize: a_rotated_file_is_stored_again_after_its_undo_before_finalize`.

@@ -81,6 +81,7 @@ def test_a_rotated_log_that_two_batches_stored_is_corrected(spool, removal):
         assert "still has records" in spool.get_error("--skip-stored")
     else:
         assert "nothing is stored" in spool.get_error("--replace", "last")
+        assert "stored in parts" in spool.get_error("--replace", "last", "--store-rewritten")
     assert spool.read_values() == ([1, 2, 3] if removal == "undo" else [1, 2, 3, 4, 5])
 
 

@@ -21,6 +21,23 @@ void RegistryView::fetch_entries(std::span<const RegistryKey> keys) {
     matches_.merge(read_registry({.dataset = dataset_, .keys = {chunk.begin(), chunk.end()}}).matches);
 }
 
+void RegistryView::fetch_lists(const std::map<RegistryKey, std::vector<RegistryKey>>& key_lists) {
+  fetch_entries(std::vector(std::from_range, key_lists | std::views::values | std::views::join));
+  for (const auto& [list_key, keys] : key_lists) {
+    std::vector<const RegistryMatch*> matches;
+    for (const RegistryKey& key : keys) {
+      if (const RegistryMatch* match = find_entry(key)) matches.push_back(match);
+    }
+    lists_[list_key] = std::move(matches);
+  }
+}
+
+std::span<const RegistryMatch* const> RegistryView::get_list(const RegistryKey& list_key) const {
+  const auto entry = lists_.find(list_key);
+  if (entry == lists_.end()) return {};
+  return entry->second;
+}
+
 const RegistryMatch* RegistryView::find_entry(const RegistryKey& key) const {
   const auto entry = matches_.find(key);
   return entry == matches_.end() ? nullptr : &entry->second;

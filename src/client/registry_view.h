@@ -21,6 +21,9 @@ class RegistryView {
   void fetch_entries(std::span<const RegistryKey> keys);
   // Returns null unless `key` was fetched and has an entry.
   const RegistryMatch* find_entry(const RegistryKey& key) const;
+  // Fetches the keys of each list, so that get_list returns their existing entries without a lookup per key.
+  void fetch_lists(const std::map<RegistryKey, std::vector<RegistryKey>>& key_lists);
+  std::span<const RegistryMatch* const> get_list(const RegistryKey& list_key) const;  // Empty unless fetched.
   // Returns the files of remembered ingests, undone or not, that match `digests`, by index in `digests`.
   std::map<size_t, IngestedFile> fetch_ingested_files(std::span<const InputFileDigest> digests);
   // Reads the whole index at the first call, if it has such files.
@@ -43,6 +46,7 @@ class RegistryView {
   std::string replaced_id_;
   std::optional<RegistryPosition> position_;  // Of the first response.
   std::map<RegistryKey, RegistryMatch> matches_;
+  std::map<RegistryKey, std::vector<const RegistryMatch*>> lists_;  // These point into `matches_`.
   std::optional<UntrackedFiles> untracked_files_;
   int64_t untracked_commit_time_ = 0;
   bool has_forgotten_ingests_ = false;

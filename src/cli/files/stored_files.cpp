@@ -81,8 +81,9 @@ std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<cons
         matches, version.checksum, [](const RegistryMatch& match) { return match.version.value().checksum; });
     if (!is_matched && !has_same_records(file, version) && !is_retracted(version, registry))
       check_file_not_edited(file, version, options, thread_count);
-    // With --store-rewritten, it is a new file, and not the growth of an earlier version.
-    if (!is_matched && prefix && version.record_count > prefix->version.record_count &&
+    // With --store-rewritten, it is a new file, and not the growth of an earlier version at this path.
+    if (!is_matched && prefix && prefix->version.path == file.input.canonical_path &&
+        version.record_count > prefix->version.record_count &&
         version.first_record_checksum == prefix->version.first_record_checksum && options.stores_rewritten_files)
       return std::nullopt;
   }
@@ -447,7 +448,7 @@ void check_replaced_files(std::span<const TrackedFile> files, RegistryView& regi
     const RegistryMatch* previous = find_path_version(file, registry);
     if (previous == nullptr) continue;
     const FileVersion& version = previous->version.value();
-    check_input(!version.is_appended || is_copy_version(version) || is_retracted(version, registry),
+    check_input(!version.is_appended || is_retracted(version, registry),
                 "{} was stored in parts by {}, and --replace removes only one batch, so nothing is stored; ingest its "
                 "earlier version from another path with --retract, and then the new one without --replace",
                 file.input.path, describe_ingests(version));

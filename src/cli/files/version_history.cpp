@@ -64,12 +64,7 @@ RegistryKey make_sample_key(TrackedFile file, const FileVersion& version) {
 std::vector<const RegistryMatch*> list_history(const TrackedFile& view, const RegistryView& registry) {
   const RegistryMatch* latest = registry.find_entry(view.make_first_record_key());
   if (latest == nullptr) return {};
-  std::vector<const RegistryMatch*> history;
-  const uint64_t first_checksum = view.records.first_checksum;
-  for (const uint64_t index : std::views::iota(uint64_t{0}, get_history_size(first_checksum, registry))) {
-    if (const RegistryMatch* match = registry.find_entry(make_history_key(first_checksum, index)))
-      history.push_back(match);
-  }
+  std::vector history(std::from_range, registry.get_list(make_history_size_key(view.records.first_checksum)));
   history.push_back(latest);
   for (const RegistryKey& key : view.list_sample_keys() | std::views::reverse) {
     const RegistryMatch* match = registry.find_entry(key);
@@ -99,13 +94,17 @@ void fetch_versions(std::span<const TrackedFile> files, RegistryView& registry, 
     keys.insert_range(view.list_sample_keys());
   });
   if (!includes_history) return;
-  std::set<uint64_t> first_checksums;
-  fetch_view_keys(files, registry, [&](const TrackedFile& view, std::set<RegistryKey>& keys) {
-    const uint64_t first_checksum = view.records.first_checksum;
-    if (!first_checksums.insert(first_checksum).second) return;
-    for (uint64_t index = get_history_size(first_checksum, registry); index-- > 0;)
-      keys.insert(make_history_key(first_checksum, index));
-  });
+  std::map<RegistryKey, std::vector<RegistryKey>> key_lists;
+  for (const TrackedFile& file : files) {
+    for (size_t count = 0; count <= file.records.added_column_count; ++count) {
+      const uint64_t first_checksum = file.get_records(count).first_checksum;
+      const uint64_t size = get_history_size(first_checksum, registry);
+      if (size == 0) continue;
+      std::vector<RegistryKey>& keys = key_lists[make_history_size_key(first_checksum)];
+      while (keys.size() < size) keys.push_back(make_history_key(first_checksum, keys.size()));
+    }
+  }
+  registry.fetch_lists(key_lists);
 }
 
 bool have_same_origin(const FileVersion& left, const FileVersion& right) {
