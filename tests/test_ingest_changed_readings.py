@@ -1,12 +1,12 @@
 """A file that an earlier release has read with other values is not stored again."""
 
 import pytest
-import test_open_registry_finds
+import test_ingest_before_finalize
 from support.commands import try_command, write_text
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_misreads import format_lines
 
-unfinalized_cluster = test_open_registry_finds.unfinalized_cluster
+unfinalized_cluster = test_ingest_before_finalize.unfinalized_cluster
 FLOW = {"time_received_ns": 1767571200 * 10**9, "src_addr": "10.0.0.1", "dst_addr": "10.0.0.2", "bytes": 70}
 
 
