@@ -1,7 +1,10 @@
 """A file that an earlier release has read with other values is not stored again."""
 
+import time
+
 import pytest
 import test_ingest_before_finalize
+from support.cluster import wait_until
 from support.commands import try_command, write_text
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_misreads import format_lines
@@ -14,6 +17,8 @@ FLOW = {"time_received_ns": 1767571200 * 10**9, "src_addr": "10.0.0.1", "dst_add
 def test_an_unchanged_file_is_not_stored_again_with_other_values(unfinalized_cluster, remedy):
     cluster = unfinalized_cluster
     path = write_text(cluster, format_lines(FLOW | {"sampling_rate": 1000, "out_bytes": 10}), ".json")
+    # The registry records no status of a file that changed within the last 20 ms.
+    wait_until(lambda: time.time() > path.stat().st_ctime + 0.1, "the file's status is settled")
     command = ["ingest", "reread", path, "--keep", "out_bytes"]
 
     def read_sums():
