@@ -2,13 +2,13 @@
 
 import numpy as np
 import pytest
-import test_open_registry_finds
+import test_ingest_before_finalize
 from independent import model
 from support.data import build_table
 from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import DAY_MS, expire_before
 
-unfinalized_cluster = test_open_registry_finds.unfinalized_cluster
+unfinalized_cluster = test_ingest_before_finalize.unfinalized_cluster
 HOUR_MS = 3_600_000
 FIRST_DAY = 20_000
 WATERMARK = (FIRST_DAY + 2) * DAY_MS
