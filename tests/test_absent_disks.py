@@ -14,6 +14,7 @@ from support.disks import (
     has_mount_namespaces,
     hide_data_directory,
     mount_small_disks,
+    resize_disk,
 )
 from support.storage import (
     SCHEMA,
@@ -256,7 +257,7 @@ def test_substitute_copies_take_the_headroom_after_a_long_outage(start_cluster):
         "each remaining worker has every group",
         timeout_seconds=60,
     )
-    (get_mounted_directory(cluster, "worker-2") / "filler").unlink()  # The check's sort needs scratch space.
+    resize_disk(cluster, "worker-2", "128m")  # The check's sort needs scratch space.
     for worker_id in worker_ids[:2]:
         cluster.kill_process(worker_id)
     assert_dataset_equals(cluster, "t", tables)

@@ -48,21 +48,22 @@ std::optional<uint64_t> get_usable_memory_bytes() {
   return limit.rlim_cur - std::min<uint64_t>(limit.rlim_cur, kBaseMemoryBytes);
 }
 
-void check_memory_cap(uint64_t required_bytes, std::string_view description) {
+void check_memory_cap(uint64_t required_bytes, std::string_view description, uint64_t growth_bytes) {
   const uint64_t usable_bytes = get_usable_memory_bytes().value_or(UINT64_MAX);
   if (required_bytes <= usable_bytes) return;
-  const uint64_t cap_bytes = (divide_rounding_up(kBaseMemoryBytes + required_bytes, kCapStepBytes) + 1) * kCapStepBytes;
+  const uint64_t cap_bytes =
+      (divide_rounding_up(kBaseMemoryBytes + required_bytes + growth_bytes, kCapStepBytes) + 1) * kCapStepBytes;
   throw MemoryLimitError(
       format_text("the coordinator's memory cap of {}MiB has no room for {}; it needs at least `tercet cluster up "
                   "--coordinator-memory {}MiB` and a restart of the coordinators",
                   (kBaseMemoryBytes + usable_bytes) / kMiB, description, cap_bytes / kMiB));
 }
 
-void check_free_memory(uint64_t required_bytes, std::string_view description) {
+void check_free_memory(uint64_t required_bytes, std::string_view description, uint64_t growth_bytes) {
   if (!get_usable_memory_bytes()) return;
   const uint64_t excluded_bytes = decommitted_bytes;
   const auto heap = mallinfo2();
-  check_memory_cap(heap.uordblks + heap.hblkhd - excluded_bytes + required_bytes, description);
+  check_memory_cap(heap.uordblks + heap.hblkhd - excluded_bytes + required_bytes, description, growth_bytes);
 }
 
 uint64_t read_mapped_memory_bytes() {

@@ -11,9 +11,10 @@ namespace tercet {
 // Returns the cap that limit_process_memory has set, less what the process needs for its threads and connections.
 std::optional<uint64_t> get_usable_memory_bytes();
 // Throws MemoryLimitError, naming the cap that would do, unless the usable memory is at least `required_bytes`.
-void check_memory_cap(uint64_t required_bytes, std::string_view description);
+// Under a larger cap, the work may require `growth_bytes` more.
+void check_memory_cap(uint64_t required_bytes, std::string_view description, uint64_t growth_bytes = 0);
 // The same for `required_bytes` beside everything that is allocated now.
-void check_free_memory(uint64_t required_bytes, std::string_view description);
+void check_free_memory(uint64_t required_bytes, std::string_view description, uint64_t growth_bytes = 0);
 
 // Returns how much of the usable memory counts toward the cap now, with stacks and freed heap. Returns 0 without a cap.
 uint64_t read_mapped_memory_bytes();

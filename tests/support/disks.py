@@ -104,6 +104,12 @@ def get_mounted_directory(cluster, process_id):
     return Path(f"/proc/{cluster.get_pid(process_id)}/root{cluster.get_data_directory(process_id)}")
 
 
+def resize_disk(cluster, process_id, size):
+    """Give a disk from mount_small_disks another `size`."""
+    prefix = ["nsenter", "--user", "--mount", "--preserve-credentials", f"--target={cluster.get_pid(process_id)}"]
+    subprocess.run([*prefix, "mount", "-o", f"remount,size={size}", cluster.get_data_directory(process_id)], check=True)
+
+
 def fill_disk(cluster, process_id, free_bytes=0, subdirectory=""):
     """Leave `free_bytes` on a disk from mount_small_disks. Return the file that occupies the rest."""
     path = get_mounted_directory(cluster, process_id) / subdirectory / "filler"

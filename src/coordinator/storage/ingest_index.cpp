@@ -97,7 +97,8 @@ std::vector<IndexEntry> list_buffered_entries(const IngestHistory& ingests, uint
 }  // namespace
 
 std::optional<uint64_t> get_flush_memory_bytes() {
-  return get_usable_memory_bytes().transform([](uint64_t size) { return std::clamp(size / 6, kMiB, 24 * kMiB); });
+  return get_usable_memory_bytes().transform(
+      [](uint64_t size) { return std::clamp(size / 6, kMiB, kMaxFlushMemoryBytes); });
 }
 
 IngestIndex::IngestIndex(CatalogService& catalog, ReplicaMap& replicas, PlacementService& placement,

@@ -41,6 +41,7 @@ class IngestIndex {
   std::jthread flush_thread_;
 };
 
+inline constexpr uint64_t kMaxFlushMemoryBytes = 24 * kMiB;
 // Returns the memory that a flush may take, and that commits leave free. Returns nullopt without a memory cap.
 std::optional<uint64_t> get_flush_memory_bytes();
 

@@ -52,8 +52,9 @@ bool may_set_timezone(const Dataset& dataset, const CommitIngest& change) {
 
 void check_commit_memory(uint64_t memory_bytes, uint64_t file_count) {
   // A flush and a checkpoint follow a large commit at once.
-  check_free_memory(memory_bytes + std::min(memory_bytes, get_flush_memory_bytes().value_or(0)),
-                    format_text("an ingest of {} files", file_count));
+  const uint64_t flush_bytes = std::min(memory_bytes, get_flush_memory_bytes().value_or(0));
+  check_free_memory(memory_bytes + flush_bytes, format_text("an ingest of {} files", file_count),
+                    /*growth_bytes=*/std::min(memory_bytes, kMaxFlushMemoryBytes) - flush_bytes);
 }
 
 template <class Service, class Parameter, class Response>
