@@ -10,7 +10,7 @@
 files before its submission, and a repair does so in each inventory. A file that differs counts as missing. Only the client reads a shared
 directory; exporters read the files on their own disks. A rotating share was rejected, since it publishes a damaged file until its turn.
 
-**Cost.** Not measured. Every export to a file system hashes its output. A night reads the previous export once, and a repair, or a repeat of a finished
+**Cost.** Probably most of the [slower incremental nights](cost-of-the-0.4.1-fixes.md). Every export to a file system hashes its output. A night reads the previous export once, and a repair, or a repeat of a finished
 `run --output`, reads the export once or a few times. The hash is a field of feature version 7, so files from before `cluster finalize` lack it, and
 are not kept.
 
