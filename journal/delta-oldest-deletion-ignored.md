@@ -1,0 +1,13 @@
+# A deletion in the oldest commits of a Delta Lake log is ignored
+
+**Found by** the Delta Lake tester (a model).
+
+**How it shows.** After `--skip-stored`, delta-rs 1.5 deletes the rows 1 and 2, appends 2, 1 and 3, writes a checkpoint after each commit, and cleans
+up commit 0. The deleting commit is still in the log, but the dataset gets 1, 1, 2, 2, 3. 0.4.0 refuses the file, since a checkpoint follows it.
+
+**Cause.** `read_delta_snapshot` applies the commits up to the oldest checkpoint to an empty file list, and `LogReplay::remove_file` ignores a path
+that it lacks.
+
+**Proposed fix.** Record such a removal with the `partitionValues` of its action and no ranges.
+
+**Test.** `test_a_deletion_in_the_oldest_commit_is_noticed` in `tests/test_open_table_finds.py`, an expected failure.
