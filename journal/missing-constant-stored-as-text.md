@@ -6,6 +6,6 @@
 
 **Cause.** `_format_option` formats the values of a mapping without the [check of `add_column`](missing-default-stored-as-text.md).
 
-**Proposed fix.** Apply that check to the items of mappings and lists.
+**Fix.** The values of a mapping pass the same check as a default. NaN is accepted, since the column may be an `f64`. There is no cost.
 
-**Test.** `test_a_missing_constant_is_not_stored_as_text` in `tests/test_open_table_finds.py`, an expected failure.
+**Test.** `python_values: a_missing_constant_is_not_stored_as_text`.

@@ -6,6 +6,6 @@
 
 **Cause.** The [check for missing defaults](missing-default-stored-as-text.md) ignores `type`.
 
-**Proposed fix.** Accept NaN if `type` is `f64`.
+**Fix.** NaN is a missing value only for the other types. There is no cost.
 
-**Test.** `test_nan_is_a_default_of_a_float_column` in `tests/test_open_table_finds.py`, an expected failure.
+**Test.** `python_values: nan_is_a_default_of_a_float_column`.

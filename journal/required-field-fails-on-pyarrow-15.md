@@ -6,7 +6,6 @@
 
 **Cause.** The [fix for nullability](stream-batch-refused-for-nullability.md) calls `RecordBatch.cast`, which pyarrow 15 lacks.
 
-**Proposed fix.** Write `pa.Table.from_batches([batch]).cast(schema)`. The test compares the declared version with the source, since the tests have
-only one pyarrow.
+**Fix.** The batch is cast as a table. There is no cost.
 
-**Test.** `test_the_minimum_pyarrow_version_can_write_a_required_field` in `tests/test_open_table_finds.py`, an expected failure.
+**Test.** The nullability tests of `python_values` cover the cast, but only with the project's version of pyarrow.

@@ -108,3 +108,16 @@ def test_a_missing_default_is_not_stored_as_text(client, default):
     with pytest.raises(TypeError, match="no missing value"):
         client.add_column(dataset, "site", type="string(16)", default=default)
     client.add_column(dataset, "site", type="string(16)", default="None")
+
+
+def test_nan_is_a_default_of_a_float_column(client):
+    client.ingest_table("nan_default", pa.table({"number": [1]}))
+    client.add_column("nan_default", "ratio", type="f64", default=np.nan)
+    report = client.run_query({"kind": "totals", "dataset": "nan_default", "where": "ratio = 'nan'"})
+    assert report["result"]["rows"] == [{"count": 1}]
+
+
+def test_a_missing_constant_is_not_stored_as_text(client):
+    client.ingest_table("missing_constant", pa.table({"number": [1], "site": ["a"]}))
+    with pytest.raises(TypeError, match="site is None"):
+        client.ingest_table("missing_constant", pa.table({"number": [2]}), set={"site": None})

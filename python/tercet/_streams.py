@@ -35,7 +35,7 @@ def write_stream(reader: pa.RecordBatchReader, sink: IO[bytes]) -> None:
         if batch.schema.equals(schema):
             writer.write_batch(batch)
         elif _make_schema_nullable(batch.schema).equals(schema):
-            writer.write_batch(batch.cast(schema))
+            writer.write_table(pa.Table.from_batches([batch]).cast(schema))  # RecordBatch.cast needs pyarrow 16.
         else:
             raise ValueError(f"a batch has the schema\n{batch.schema}\nbut its stream has the schema\n{reader.schema}")
     writer.close()

@@ -23,7 +23,6 @@ from tercet.errors import TercetError as TercetError
 
 PathLike = str | os.PathLike[str]
 Document = Mapping[str, Any]
-MISSING_VALUE_TEXTS = ("None", "nan", "<NA>", "NaT")  # Of Python, NumPy and pandas.
 
 
 def _convert_numpy_value(value: Any) -> Any:
@@ -34,6 +33,14 @@ def _convert_numpy_value(value: Any) -> Any:
     return value.tolist()
 
 
+def _format_value(name: str, value: object, *, may_be_nan: bool = True) -> str:
+    """Return the text of `value`. Raise TypeError for the missing values of Python, NumPy and pandas."""
+    text = str(value)
+    if not isinstance(value, str) and (text in ("None", "<NA>", "NaT") or (text == "nan" and not may_be_nan)):
+        raise TypeError(f"{name} is {text}, but a column has no missing value")
+    return text
+
+
 def _format_option(name: str, value: object) -> list[str]:
     """Return the arguments for an option. A list repeats it, and a mapping repeats it with KEY=VALUE."""
     name = name.replace("_", "-")
@@ -42,7 +49,7 @@ def _format_option(name: str, value: object) -> list[str]:
     if isinstance(value, bool):
         return [f"--{name}" if value else f"--{name}=false"]
     if isinstance(value, Mapping):
-        return [f"--{name}={key}={item}" for key, item in value.items()]
+        return [f"--{name}={key}={_format_value(str(key), item)}" for key, item in value.items()]
     if isinstance(value, list | tuple):
         return [f"--{name}={item}" for item in value]
     return [f"--{name}={os.fspath(value) if isinstance(value, os.PathLike) else value}"]
@@ -190,9 +197,9 @@ class Client:
 
     def add_column(self, dataset: str, column: str, *, type: str, default: object) -> dict[str, Any]:
         """Append a column of `type`, such as "u32". Earlier records and files without the field get `default`."""
-        if not isinstance(default, str) and str(default) in MISSING_VALUE_TEXTS:
-            raise TypeError(f"default is {default}, but a column has no missing value: pass a value of type {type}")
-        text = default.hex() if isinstance(default, bytes) else str(default)
+        text = (
+            default.hex() if isinstance(default, bytes) else _format_value("default", default, may_be_nan=type == "f64")
+        )
         flags = [f"--default={text}"] if text else ["--default", ""]
         return self._run_command(["dataset", "add-column", *flags], [dataset, column], {"type": type})
 
