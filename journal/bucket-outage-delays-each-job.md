@@ -7,6 +7,8 @@
 **Cause.** An endpoint that has never answered is now retried for two minutes. `read_published_options`, `export_batch` and the final
 check each send a request per job, and continue after its failure.
 
-**Test.** `open_export_finds: a_repair_ends_early_if_every_request_fails`.
+**Fix.** The first failed read of a manifest [ends the command](read-error-changes-repair-format.md), after two minutes of retries.
 
-**Open.**
+**Limit.** An outage that starts after those reads still costs the retries of each remaining job.
+
+**Test.** `test_a_repair_ends_early_if_every_request_fails` in `tests/test_bucket_requests.py`.

@@ -7,6 +7,10 @@ export. The first client then replaces that export by its earlier rows, and both
 
 **Cause.** `read_or_restore_lock` takes a remaining claim as proof that no other client has held the lock, but 0.4.0 deletes no claims.
 
-**Test.** `open_export_finds: an_expired_lock_is_not_restored_until_finalization`.
+**Fix.** Below feature version 7, a holder deletes its claim as soon as it has checked `If-None-Match` with it, so no process restores
+its lock, even if the cluster is finalized during the export.
 
-**Open.**
+**Cost.** Until finalization, each lock takes one more request, and a [late deletion](late-deletion-removes-bucket-lock.md) of the lock
+fails the running export, as in 0.4.0.
+
+**Test.** `test_an_expired_lock_is_not_restored_until_finalization` in `tests/test_bucket_upgrade.py`.

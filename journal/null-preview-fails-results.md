@@ -6,6 +6,6 @@
 
 **Cause.** `list_result_rows` calls `value("preview", false)`, which throws for null.
 
-**Test.** `open_export_finds: results_accept_a_null_preview`.
+**Fix.** `list_result_rows` compares the field with `true`, as the other readers of `preview` do.
 
-**Open.**
+**Test.** `test_results_accept_a_null_preview` in `tests/test_result_rows.py`.

@@ -7,6 +7,9 @@ rollback, warns that the job has replaced its own export, prints "No exported pa
 
 **Cause.** `register_job` keeps the original `batch_id` at every feature version, and 0.4.0 finds a repair by that ID.
 
-**Test.** `open_export_finds: a_repair_has_its_own_batch_id_until_finalization`.
+**Fix.** Below feature version 7, a repair that computes a job whole writes its own IDs, as 0.4.0 does. A client of 0.4.1 recognizes
+that manifest by its `submit_unix_ms` and `name`.
 
-**Open.**
+**Cost.** Such a manifest keeps the repair's IDs after finalization.
+
+**Test.** `test_a_repair_has_its_own_batch_id_until_finalization` in `tests/test_repeated_repair.py`.

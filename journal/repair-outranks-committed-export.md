@@ -8,6 +8,10 @@ The directory keeps the earlier rows, and the job stays `committed`. Release 0.4
 
 **Cause.** A repair that computes a job whole has a new export ID, so `choose_generation` raises its generation above that of the assembly.
 
-**Test.** `open_export_finds: a_repair_does_not_outrank_a_later_committed_export`.
+**Fix.** A repair takes the generation of the published manifest with its `submit_unix_ms`, or else that time. It exceeds only the
+published exports that it replaces, and ignores assemblies.
 
-**Open.**
+**Limit.** By reading, the repair removes the later assembly, whose job is then ordered by its `submit_unix_ms`. If that batch was
+submitted before the earlier export was published, it still counts as replaced.
+
+**Test.** `test_a_repair_does_not_outrank_a_later_committed_export` in `tests/test_export_remedies.py`.

@@ -8,6 +8,8 @@ a repair in Parquet. Another rerun of the batch writes Parquet, with status 0. R
 **Cause.** `inherit_output_options` accepts only manifests with the `submit_unix_ms` of the original batch, which the first rerun has
 replaced. By reading, `--addresses` and `--distributed` are lost likewise.
 
-**Test.** `open_export_finds: a_second_rerun_keeps_the_format`.
+**Fix.** If no directory has a manifest of the original batch, a rerun takes the options of the manifests that its jobs' directories have.
 
-**Open.**
+**Cost.** One more read for each job in that case. If those manifests differ, the command asks for the option, even with `--only`.
+
+**Test.** `test_a_second_rerun_keeps_the_options` in `tests/test_export_remedies.py`.

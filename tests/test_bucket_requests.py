@@ -283,3 +283,30 @@ def test_a_partition_value_that_xml_cannot_hold_is_exported_and_replaced(cluster
     cluster.run_command(*command, "--where", "n = 1")
     manifest = read_manifest(minio, f"{url}/sort")
     assert minio.list_names(f"{url}/sort") == [MANIFEST_NAME, manifest["parts"][0]["file"]]
+
+
+def test_a_failed_read_of_the_manifest_does_not_change_the_format(minio, url, cluster):
+    batch_id = cluster.run_json(*make_command(cluster, JOB, url, "--format", "csv"))["batch_id"]
+    errors = [make_error_response(403, "AccessDenied")]
+
+    def handle_request(request):
+        return errors.pop() if errors and request.path.endswith(MANIFEST_NAME) else request.forward_to_server()
+
+    with use_proxy(cluster, minio, handle_request):
+        cluster.run_command("batch", "repair", batch_id, "--output", url, expected_status=2)
+    assert read_manifest(minio, f"{url}/sorted")["format"] == "csv"
+
+
+def test_a_repair_ends_early_if_every_request_fails(minio, url, cluster):
+    """Status 403 is not retried. In an outage, each of these requests takes two minutes."""
+    jobs = [SMALL_JOB | {"name": f"sorted{index}"} for index in range(5)]
+    batch_id = cluster.run_json("run", cluster.write_json({"jobs": jobs}), "--output", url)["batch_id"]
+    requests = []
+
+    def handle_request(request):
+        requests.append(request)
+        return make_error_response(403, "AccessDenied")
+
+    with use_proxy(cluster, minio, handle_request):
+        cluster.run_command("batch", "repair", batch_id, "--output", url, expected_status=2)
+    assert len(requests) < len(jobs)

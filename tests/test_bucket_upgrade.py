@@ -1,11 +1,13 @@
 """Exports to a bucket that have the names of release 0.4.0, which a cluster writes until it is finalized."""
 
 import signal
+import threading
 
 import pytest
 import test_object_storage
 import test_upgrade
 from support.exports import store_sort
+from test_bucket_requests import use_proxy
 from test_object_storage import JOB, ROW_COUNT, SCHEMA, SMALL_JOB, check_objects, generate_rows, read_manifest
 
 minio, url, cluster = test_object_storage.minio, test_object_storage.url, test_upgrade.cluster
@@ -37,3 +39,34 @@ def test_an_export_without_salts_is_repaired_continued_and_replaced(minio, url, 
     cluster.run_command("export", small_report["job_id"], "--output", f"{url}/repaired")
     assert "part_salt" in read_manifest(minio, f"{url}/repaired")
     check_objects(cluster, minio, small_job, small_report, f"{url}/repaired")
+
+
+@pytest.mark.parametrize("cluster", [("0.3.1", 1)], indirect=True, ids=str)
+def test_an_expired_lock_is_not_restored_until_finalization(minio, url, cluster):
+    cluster.run_command("cluster", "up")
+    cluster.ingest_table("keys", generate_rows(ROW_COUNT), SCHEMA)
+    cluster.set_failpoint("export.expire_bucket_lock", "enable")
+    earlier_id, later_id = (store_sort(cluster, job | {"dataset": "keys"})["job_id"] for job in (SMALL_JOB, JOB))
+    has_assembly, is_blocked, is_released = threading.Event(), threading.Event(), threading.Event()
+
+    def handle_request(request):
+        if request.path.endswith("/assembly") and request.method == "PUT":
+            has_assembly.set()
+        elif request.path.endswith("/assembly") and has_assembly.is_set():
+            is_blocked.set()
+        if is_blocked.is_set():
+            is_released.wait(cluster.timeout_seconds)
+        return request.forward_to_server()
+
+    endpoint = cluster.environment["AWS_ENDPOINT_URL"]
+    with use_proxy(cluster, minio, handle_request):
+        process = cluster.start_command("export", earlier_id, "--output", url)
+        cluster.environment["AWS_ENDPOINT_URL"] = endpoint
+        assert is_blocked.wait(cluster.timeout_seconds)
+        claim_names = [name for name in minio.list_names(url) if name.endswith(".claim")]
+        cluster.run_command("export", later_id, "--output", url)
+        for name in claim_names:  # A client of 0.4.0 leaves them.
+            minio.write_object(f"{url}/{name}", b"")
+        is_released.set()
+        cluster.finish_command(process, expected_status=1)
+    assert read_manifest(minio, url)["job_id"] == later_id

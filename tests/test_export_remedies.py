@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 from support.cluster import wait_until
 from support.data import build_table
-from support.exports import read_manifest
+from support.exports import MANIFEST_NAME, read_manifest
 from support.failpoint_gate import FailpointGate
 from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
 
@@ -272,3 +272,27 @@ def test_a_machine_that_missed_a_publication_drops_its_earlier_export(local_nigh
     cluster.run_command("cluster", "up")
     with run_exporters_in(cluster, night.root):
         assert not old_path.exists()
+
+
+@pytest.mark.parametrize("option, value", [("format", "csv"), ("addresses", "text")])
+def test_a_second_rerun_keeps_the_options(night, option, value):
+    night.cluster.run_command(*night.make_command({"sorted": SORT}), f"--{option}", value)
+    command = ["batch", "rerun", "night", "--all", "--current-data", *night.options]
+    for run_id in ["first", "first", "second"]:
+        night.cluster.run_command(*command, "--run-id", run_id)
+        assert night.read_manifest("sorted")[option] == value
+        night.check_exports(["sorted"], ".csv" if value == "csv" else ".parquet", batch_id=run_id)
+
+
+@pytest.mark.parametrize("is_manifest_deleted", [False, True])
+def test_a_repair_does_not_outrank_a_later_committed_export(night, is_manifest_deleted):
+    cluster, command = night.cluster, night.make_command({"daily": JOBS["daily"]})
+    cluster.run_command(*command)
+    night.ingest_values(range(ROW_COUNT, 2 * ROW_COUNT))
+    cluster.set_failpoint("export.before_manifest", "error")
+    cluster.run_command(*command[:2], "--run-id", "later", *night.options, expected_status=1)
+    cluster.clear_failpoints()
+    (Path("output/daily", MANIFEST_NAME) if is_manifest_deleted else night.list_paths("daily")[0]).unlink()
+    cluster.run_command("batch", "repair", "night", *night.options)
+    cluster.run_command("batch", "repair", "later", *night.options)
+    night.check_exports(["daily"], batch_id="later")

@@ -2,9 +2,13 @@
 
 import json
 
+import pytest
+import test_upgrade
 from support.data import build_table
 from support.exports import MANIFEST_NAME, check_export, make_sort_job, read_manifest
 from test_recomputed_parts import SCHEMA, restart_leader
+
+unfinalized_cluster = test_upgrade.cluster
 
 
 def test_a_repair_of_the_original_batch_completes_the_exports_of_its_repairs(start_cluster, tmp_path):
@@ -26,6 +30,7 @@ def test_a_repair_of_the_original_batch_completes_the_exports_of_its_repairs(sta
 
     def check_repair(*names):
         report = cluster.run_json(*command)
+        assert tuple(job["name"] for job in report["jobs"]) == names
         for name, job_report in zip(names, report["jobs"], strict=True):
             job_id = f"{batch_id}.{list(jobs).index(name)}"
             check_export(cluster, jobs[name], job_report | {"job_id": job_id}, directory / name)
@@ -46,3 +51,18 @@ def test_a_repair_of_the_original_batch_completes_the_exports_of_its_repairs(sta
     cluster.run_command("batch", "delete", repair_id)
     delete_part("first")
     check_repair("first")
+
+
+@pytest.mark.parametrize("unfinalized_cluster", [("0.3.1", 1)], indirect=True, ids=str)
+def test_a_repair_has_its_own_batch_id_until_finalization(unfinalized_cluster, tmp_path):
+    """Release 0.4.0 finds the repair by that ID."""
+    cluster, directory = unfinalized_cluster, tmp_path / "output"
+    cluster.run_command("cluster", "up")
+    job = {"name": "daily", "kind": "sort", "dataset": "events", "key": ["value"], "partition_by": ["time/1d"]}
+    batch_id = cluster.run_batch([job | {"incremental": True}], directory)["batch_id"]
+    command = ["batch", "repair", batch_id, "--output", directory]
+    for _ in range(2):
+        next(directory.glob("daily/*/part-*")).unlink()
+        repair_id = cluster.run_json(*command)["batch_id"]
+        assert read_manifest(directory / "daily")["batch_id"] == repair_id != batch_id
+        assert "No exported part is missing" in cluster.run_command(*command).stdout

@@ -98,6 +98,21 @@ def test_each_job_whose_rows_are_cut_or_omitted_is_named(cluster):
     assert document["rows"] == rows
 
 
+@pytest.mark.parametrize("job", [BY_LABEL, {"kind": "sort", "key": ["n"]}], ids=["totals", "sort"])
+def test_deleted_output_alone_has_exit_status_0(cluster, job):
+    batch_id = run_jobs(cluster, {"deleted": job})
+    cluster.run_command("job", "delete-output", f"{batch_id}.deleted")
+    rows, messages = read_rows(cluster, batch_id, expected_status=0)
+    assert [row["job"] for row in rows] == [message.split('"')[1] for message in messages] == ["deleted"]
+
+
+def test_results_accept_a_null_preview(cluster):
+    batch_id = run_jobs(cluster, {"first": {"kind": "sort", "key": ["n"], "limit": 3, "preview": None}})
+    status, body = send_request(cluster, "get", f"/v1/batches/{batch_id}/results")[:2]
+    assert status == 200
+    assert select_cells(json.loads(body)["rows"], "first", "n") == [(0,), (1,), (2,)]
+
+
 def test_an_exported_job_is_named(cluster, tmp_path):
     _, (message,) = read_rows(cluster, run_jobs(cluster, {"usage": BY_LABEL}, tmp_path))
     assert 'omits the rows of job "usage"' in message

@@ -124,7 +124,7 @@ void inherit_output_options(ClusterClient& cluster, const CLI::App& command, con
   if (output.output_directory.empty() || batch["is_streaming"] == false) return;
   // Any token may rerun a batch.
   const PublishedOptions published = load_file_support().read_published_options(
-      cluster, batch, output.output_directory, /*includes_assemblies=*/command.get_name() != "rerun");
+      cluster, batch, output.output_directory, /*is_rerun=*/command.get_name() == "rerun");
   const auto inherit_option = [&](const char* name, const std::set<std::string>& values, std::string& value) {
     if (command.count(name) > 0 || values.empty()) return;
     check_input(values.size() == 1, "the exports in {} differ in {}: {}; pass that option",

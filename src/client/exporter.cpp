@@ -22,6 +22,8 @@ constexpr auto kPausePerScheduledPart = 200ns;
 constexpr Duration kReplicaRefreshInterval = 1s;
 // Within this time, the holder of a directory's lock has its leases and creates its staging directory.
 constexpr Duration kConflictTimeout = 2 * kLeaseWaitTimeout + 8s;
+// Below it, a repair's manifest has the repair's own IDs, since a client of release 0.4.0 finds the repair by them.
+constexpr FeatureVersion kOriginalIdsVersion = 7;
 
 ExportTarget make_target(const Path& directory, const PartListing& job, const ExportOptions& options) {
   check_input(!options.output_directory.empty(), "the output directory is empty");
@@ -61,18 +63,32 @@ PartExchangeResponse list_batch_parts(ClusterClient& cluster, const std::string&
       cluster.call_api("POST", target, format_export_message(PartExchangeRequest{})));
 }
 
+Json read_published_manifest(const PartListing& job, const Path& output_directory) {
+  return open_export_store(make_target(output_directory / job.name, job, {output_directory}))->read_manifest();
+}
+
 // Returns the published manifest of the rows of `job`, or else its assembled one in any encoding, or null.
 Json find_job_manifest(const PartListing& job, const Path& output_directory) {
-  const auto open_store = [&](const char* format, const char* addresses) {
-    return open_export_store(make_target(output_directory / job.name, job, {output_directory, format, addresses}));
-  };
-  if (Json manifest = open_store("parquet", "binary")->read_manifest(); has_same_submission(job, manifest))
+  if (Json manifest = read_published_manifest(job, output_directory); has_same_submission(job, manifest))
     return manifest;
   for (const auto& [format, addresses] :
        {std::pair("parquet", "binary"), {"parquet", "text"}, {"csv", "binary"}, {"raw", "binary"}}) {
-    if (Json manifest = open_store(format, addresses)->read_own_manifest(); !manifest.is_null()) return manifest;
+    const ExportTarget target = make_target(output_directory / job.name, job, {output_directory, format, addresses});
+    if (Json manifest = open_export_store(target)->read_own_manifest(); !manifest.is_null()) return manifest;
   }
   return nullptr;
+}
+
+// Ignores a null or malformed `manifest`.
+void add_manifest_options(const Json& manifest, PublishedOptions& options) {
+  if (manifest.is_null()) return;
+  try {
+    options.formats.insert(manifest.at("format").get<std::string>());
+    if (manifest["format"] == "parquet") options.addresses.insert(manifest.value("addresses", "binary"));
+    options.has_machine_parts |= !make_publish_request(manifest).placement.empty();
+  } catch (const std::exception&) {
+    return;  // The job's export replaces it, or reports the error.
+  }
 }
 
 Json select_ids(const Json& manifest) {
@@ -201,14 +217,10 @@ class BatchExport {
   }
 
   Json find_original_ids(const PartListing& job) const {
+    if (get_cluster_feature_version() < kOriginalIdsVersion) return select_ids(job.provenance);
     if (options_.original_ids.contains(job.name)) return options_.original_ids.at(job.name);
-    try {
-      if (const Json manifest = find_job_manifest(job, options_.output_directory); !manifest.is_null())
-        return select_ids(manifest);
-    } catch (const std::runtime_error&) {
-      return select_ids(job.provenance);  // The job's export reports the error if it persists.
-    }
-    return select_ids(job.provenance);
+    const Json manifest = find_job_manifest(job, options_.output_directory);
+    return select_ids(manifest.is_null() ? job.provenance : manifest);
   }
 
   // An export ID starts with that of its batch's instance. The rest changes if the leader replaces the job's plan.
@@ -496,9 +508,9 @@ Json describe_previous_exports(ClusterClient& cluster, std::span<const std::stri
 }
 
 PublishedOptions read_published_options(ClusterClient& cluster, const Json& batch, const Path& output_directory,
-                                        bool includes_assemblies) {
+                                        bool is_rerun) {
   std::vector<PartListing> jobs;
-  if (includes_assemblies) {
+  if (!is_rerun) {
     jobs = list_batch_parts(cluster, get_parts_target(batch.at("batch_id"))).jobs;
   } else {
     for (const Json& job : batch.at("jobs")) {
@@ -508,16 +520,10 @@ PublishedOptions read_published_options(ClusterClient& cluster, const Json& batc
     }
   }
   PublishedOptions options;
-  for (const PartListing& job : jobs) {
-    try {
-      const Json manifest = find_job_manifest(job, output_directory);
-      if (manifest.is_null()) continue;
-      options.formats.insert(manifest.at("format").get<std::string>());
-      if (manifest["format"] == "parquet") options.addresses.insert(manifest.value("addresses", "binary"));
-      options.has_machine_parts |= !make_publish_request(manifest).placement.empty();
-    } catch (const std::exception&) {
-      continue;  // The job's export reports the error if it persists.
-    }
+  for (const PartListing& job : jobs) add_manifest_options(find_job_manifest(job, output_directory), options);
+  // An earlier rerun may have replaced every export of `batch`, or none of them was published.
+  if (is_rerun && options.formats.empty()) {
+    for (const PartListing& job : jobs) add_manifest_options(read_published_manifest(job, output_directory), options);
   }
   return options;
 }

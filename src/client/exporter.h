@@ -24,10 +24,11 @@ struct PublishedOptions {
   bool has_machine_parts = false;
 };
 
-// Reads them from the manifests of the streaming `batch` in `output_directory`. `includes_assemblies` adds the exports
-// that are not published yet, and needs the token of the batch's owner.
+// Reads them from the manifests of the streaming `batch` in `output_directory`, and throws if a read fails.
+// Without `is_rerun`, it includes unpublished exports, which needs the token of the batch's owner. With it, other
+// batches' manifests in the jobs' directories count if `batch` has none.
 PublishedOptions read_published_options(ClusterClient& cluster, const Json& batch, const Path& output_directory,
-                                        bool includes_assemblies);
+                                        bool is_rerun);
 
 // Exports the stored output of a finished job into `output_directory`. Returns the manifest.
 Json export_job(ClusterClient& cluster, const std::string& job_id, const ExportOptions& options);

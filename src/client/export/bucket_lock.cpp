@@ -13,6 +13,8 @@ namespace tercet {
 namespace {
 
 constexpr Duration kRenewalInterval = 2s;
+// Below it, a claim proves nothing, since a client of release 0.4.0 takes the lock without deleting other claims.
+constexpr FeatureVersion kLockClaimVersion = 7;
 
 Duration get_lock_timeout() { return evaluate_failpoint("export.expire_bucket_lock") ? 0s : 20s; }
 
@@ -75,6 +77,7 @@ void BucketLock::write_claim() const {
   get_object_client().write_object(url, "");
   check_input(!try_write_lock(url, lock_id_, ""), "cannot lock {}: the server ignores If-None-Match",
               directory_.native());
+  if (get_cluster_feature_version() < kLockClaimVersion) get_object_client().delete_objects(std::vector{url});
 }
 
 void BucketLock::delete_other_private_objects() const {

@@ -23,6 +23,19 @@ int64_t get_min_generation(const PartListing& job, const std::vector<DirectorySi
   return generation;
 }
 
+// For a repair whose export ID no site has. It ignores assemblies, which may be committed exports of later batches.
+int64_t choose_repair_generation(const PartListing& job, const std::vector<DirectorySite>& sites) {
+  const int64_t submit_unix_ms = job.provenance.at("submit_unix_ms");
+  int64_t generation = submit_unix_ms;
+  for (const DirectorySite& site : sites) {
+    const PublishedExport& published = site.inventory.published;
+    if (published.export_id.empty()) continue;
+    const int64_t increment = published.submit_unix_ms == submit_unix_ms ? 0 : 1;
+    generation = std::max(generation, site.inventory.generations.at(published.export_id) + increment);
+  }
+  return generation;
+}
+
 }  // namespace
 
 std::map<uint32_t, size_t> locate_parts(const std::vector<DirectorySite>& sites) {
@@ -64,9 +77,9 @@ bool has_obsolete_files(const PartListing& job, const std::vector<DirectorySite>
 int64_t choose_generation(const PartListing& job, const std::vector<DirectorySite>& sites, bool is_repair) {
   int64_t generation = get_min_generation(job, sites);
   const bool is_repeat = has_own_manifest(job, sites);
-  if (is_repair && is_repeat) return generation;
+  if (is_repair) return is_repeat ? generation : choose_repair_generation(job, sites);
   // Only the time can order this export after one that the user has deleted.
-  if (!is_repair && !is_repeat) generation = std::max(generation, get_unix_milliseconds());
+  if (!is_repeat) generation = std::max(generation, get_unix_milliseconds());
   for (const DirectorySite& site : sites) {
     for (const auto& [export_id, other_generation] : site.inventory.generations) {
       if (export_id != job.export_id) generation = std::max(generation, other_generation + 1);

@@ -225,7 +225,7 @@ std::string list_result_rows(StorageService& storage, BatchRun& batch) {
       continue;
     }
     results.emplace_back(describe_job_outcome(table, job), job.result_text);
-    if (job.spec.has_parts || results.back().first["parameters"].value("preview", false))
+    if (job.spec.has_parts || results.back().first["parameters"].value("preview", Json()) == true)
       result_indexes[job.spec.index] = results.size() - 1;
     size += job.result_text.size();
   }
