@@ -8,7 +8,8 @@ status 0. One response with status 403 has the same effect.
 **Cause.** `read_published_options` ignores every exception, so the format keeps its default.
 
 **Fix.** A failed read ends the command before it writes anything. `find_original_ids` had the same mistake, which could change the
-manifest's IDs. A malformed manifest is still ignored.
+manifest's IDs.
+A malformed manifest is still ignored, and `read_own_manifest` now returns null for an absent directory instead of throwing.
 
 **Cost.** One unreadable manifest ends `batch repair`, `batch wait` and `batch rerun` for all jobs of the batch.
 

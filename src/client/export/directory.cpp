@@ -233,6 +233,7 @@ Path ExportDirectory::locate_assembly() const {
 }
 
 Json ExportDirectory::read_own_manifest() const {
+  if (!fs::is_directory(directory_)) return nullptr;
   for (const Path& directory : {locate_assembly(), directory_}) {
     if (Json manifest = read_manifest_in(directory); is_own_manifest(manifest)) return manifest;
   }
