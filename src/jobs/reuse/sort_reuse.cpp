@@ -161,6 +161,7 @@ class ReusePlanner {
     if (origin && !reuse.rules.gap_bounds.empty()) {
       reuse.kept_rows = {origin->sequence, reuse.rules.kept_days, position_words_, reuse.rules.gap_bounds};
       std::vector<RecordCell> exported_days;
+      exported_days.reserve(reuse.rules.kept_days.size());
       for (const DayIndex day : reuse.rules.kept_days) exported_days.push_back({.days = {day, day}});
       // KeptRows lists no day without a file, although such a day can have records that cancel.
       division.kept = subtract_extent(division.kept, extend_to_periods(std::move(exported_days)));
