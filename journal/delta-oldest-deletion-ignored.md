@@ -8,6 +8,7 @@ up commit 0. The deleting commit is still in the log, but the dataset gets 1, 1,
 **Cause.** `read_delta_snapshot` applies the commits up to the oldest checkpoint to an empty file list, and `LogReplay::remove_file` ignores a path
 that it lacks.
 
-**Proposed fix.** Record such a removal with the `partitionValues` of its action and no ranges.
+**Fix.** Such a removal is recorded with the `partitionValues` of its action and no ranges. If a deletion omits them, every later file of a partitioned
+table counts as rewritten.
 
-**Test.** `test_a_deletion_in_the_oldest_commit_is_noticed` in `tests/test_open_table_finds.py`, an expected failure.
+**Test.** `test_a_deletion_in_the_oldest_commit_is_noticed` in `tests/test_ingest_delta_history.py`.

@@ -7,6 +7,7 @@ has the rows once and the table twice. Without the deletion, an equal file is st
 
 **Cause.** `is_content_stored` lets one removed file account for any number of current ones.
 
-**Proposed fix.** Skip one current file for each removed one with those records, and store or refuse the others.
+**Fix.** `check_reloaded_copies` counts the current files of the directory that have those records, and refuses those beyond the number of stored
+versions. That costs a lookup for each file of the directory, only when a reloaded file is first skipped. The count needs the deleting commit.
 
-**Test.** `test_a_second_copy_of_a_reloaded_file_is_not_skipped` in `tests/test_open_table_finds.py`, an expected failure.
+**Test.** `test_only_as_many_reloaded_copies_are_skipped_as_were_stored` in `tests/test_ingest_delta_history.py`.

@@ -5,6 +5,7 @@ import json
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from support.commands import try_command
 from test_ingest_skip_stored import Spool
 from test_ingest_table_formats import read_records, write_log_file, write_values
 
@@ -100,6 +101,63 @@ def test_a_compacted_table_can_replace_or_retract_its_batch(table):
     table.run_ingest("--replace", batch_id)
     assert table.read_values() == [1, 2, 3, 4, 5]
     assert table.run_ingest("--retract")["record_count"] == 5
+
+
+def test_a_compacted_table_replaces_its_batch_of_new_files(table):
+    table.write_commit({"a": [1], "b": [2], "c": [3]})
+    batch_id = table.run_ingest("--skip-stored")["batch_id"]
+    table.write_commit({"d": [2, 1], "e": [3, 4]}, ["a", "b", "c"])
+    result = try_command(table.cluster, "ingest", table.dataset, table.directory / "d", "--replace", batch_id)
+    assert "would remove all 3 files" in result.stderr
+    table.run_ingest("--replace", batch_id)
+    assert table.read_values() == [1, 2, 3, 4]
+
+
+def test_a_restored_file_is_not_added_to_its_replacement(table):
+    table.write_commit({"a": [1, 2]}, stats=format_statistics(1, 2))
+    batch_id = table.run_ingest()["batch_id"]
+    table.write_commit({"b": [2, 1, 3]}, ["a"], stats=format_statistics(1, 3))
+    batch_id = table.run_ingest("--replace", batch_id)["batch_id"]
+    table.write_commit({"a": [1, 2]}, ["b"], stats=format_statistics(1, 2))
+    table.write_commit({"c": [4]}, stats=format_statistics(4, 4))
+    assert REFUSAL in table.get_error()
+    assert table.read_values() == [1, 2, 3]
+    table.run_ingest("--replace", batch_id)
+    assert table.read_values() == [1, 2, 4]
+
+
+def test_a_compacted_table_is_stored_again_after_its_undo(table):
+    table.write_commit({"a": [1], "b": [2]})
+    table.write_commit({"c": [2, 1]}, ["a", "b"], is_data_change=False)
+    table.cluster.run_command("dataset", "undo", table.dataset, table.run_ingest()["batch_id"])
+    table.run_ingest()
+    assert table.read_values() == [1, 2]
+
+
+@pytest.mark.parametrize("fields", [{}, {"partitionValues": {"day": "1"}}], ids=["unpartitioned", "partitioned"])
+def test_a_deletion_in_the_oldest_commit_is_noticed(table, fields):
+    table.write_commit({"a": [1, 2], "b": [9]}, **fields)
+    table.store_new()
+    table.write_commit(removed=["a"])
+    table.write_commit({"c": [2, 1, 3]}, **fields)
+    write_log_file(table.directory, f"{2:020}.checkpoint.json", list(table.additions.values()))
+    table.expire_commits(1)
+    assert REFUSAL in table.get_error("--skip-stored")
+    assert table.read_values() == [1, 2, 9]
+
+
+@pytest.mark.parametrize("stored_count", [1, 2])
+@pytest.mark.parametrize("are_ingests_separate", [False, True])
+def test_only_as_many_reloaded_copies_are_skipped_as_were_stored(table, stored_count, are_ingests_separate):
+    table.write_commit({f"a{index}": [1, 2] for index in range(stored_count)})
+    table.store_new()
+    table.write_commit(removed=list(table.additions))
+    table.write_commit({f"b{index}": [1, 2] for index in range(stored_count)})
+    if are_ingests_separate:
+        assert table.store_new() == (0, stored_count)
+    table.write_commit({"c": [1, 2]})
+    assert f"{table.directory / 'c'} are stored" in table.get_error("--skip-stored")
+    assert table.read_values() == sorted([1, 2] * stored_count)
 
 
 def test_a_restated_file_is_still_an_appended_one(table):

@@ -313,6 +313,15 @@ SkippedFiles describe_skipped_files(std::span<const TrackedFile> files, Registry
   return skipped;
 }
 
+// Returns whether `files` are all current files of one table.
+bool is_whole_table(std::span<const TrackedFile> files) {
+  if (files.empty()) return false;
+  const InputFile& first = files.front().input;
+  return first.table_version != nullptr && first.table_version->file_paths.size() == files.size() &&
+         std::ranges::all_of(
+             files, [&](const TrackedFile& file) { return file.input.table_directory == first.table_directory; });
+}
+
 }  // namespace
 
 SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& registry, InputOptions options,
@@ -346,6 +355,12 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
   const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry);
   for (TrackedFile& file : files) file.input.provenance.may_be_rewritten |= reinserted_files.contains(&file);
   select_stored_views(files, registry, options, thread_count);
+  std::vector<const TrackedFile*> reloaded_files;
+  for (const TrackedFile* file : reinserted_files) {
+    if (is_content_stored(*file, registry) && find_path_version(*file, registry) == nullptr)
+      reloaded_files.push_back(file);
+  }
+  check_reloaded_copies(reloaded_files, registry);
   const std::map<RegistryKey, std::string> untracked_ingest_ids = find_untracked_ingests(files, registry);
 
   std::map<RegistryKey, size_t> first_indexes;  // In `new_files`, by content.
@@ -395,7 +410,10 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
     const bool adds_rows = !file.is_retraction() && !registry.has_replaced_ingest();
     const bool may_be_stored =
         reinserted_files.contains(&file) || (adds_rows && may_have_unknown_sources(file, registry));
-    if (may_be_stored && find_path_version(file, registry) == nullptr) refuse_moved_rows(file);
+    const RegistryMatch* previous = find_path_version(file, registry);
+    // A RESTORE can add a file of a replaced batch again, whose rows the replacement has.
+    const bool is_restored = adds_rows && reinserted_files.contains(&file) && !may_have_live_records(previous);
+    if ((may_be_stored && previous == nullptr) || is_restored) refuse_moved_rows(file);
     check_reading_unchanged(file, registry);
     std::vector<RegistryMatch> predecessors = list_predecessors(file, registry);
     for (const auto& [version, is_undone] : predecessors) {
@@ -454,7 +472,8 @@ void check_replaced_files(std::span<const TrackedFile> files, RegistryView& regi
   registry.fetch_entries({&key, 1});
   if (const RegistryMatch* selection = registry.find_entry(key)) {
     const FileVersion& version = selection->version.value();
-    check_input(files.size() >= version.record_count,
+    // A compaction lowers the file count of a table.
+    check_input(files.size() >= version.record_count || is_whole_table(files),
                 "--replace would remove all {0} files of batch \"{1}\" ({2}), but the input has {3}, so nothing is "
                 "stored; name all of them, or ingest the earlier version of a corrected file with --retract, and then "
                 "the new one without --replace; `tercet dataset undo {4} {1}` removes them all",

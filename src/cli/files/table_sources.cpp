@@ -27,6 +27,21 @@ size_t find_first_stored_path(std::span<const std::string> paths, const TrackedF
   return index;
 }
 
+// Counts the current files in the directory of `file` that were stored or skipped, by the checksum of their records.
+std::map<uint64_t, size_t> count_known_siblings(const TrackedFile& file, RegistryView& registry) {
+  const std::string prefix = Path(file.input.canonical_path).remove_filename();
+  const std::set<std::string>& paths = file.input.table_version->file_paths;
+  std::vector<TrackedFile> siblings;
+  for (auto path = paths.lower_bound(prefix); path != paths.end() && path->starts_with(prefix); ++path)
+    siblings.push_back(file.make_sibling(*path));
+  fetch_versions(siblings, registry, /*includes_history=*/false);
+  std::map<uint64_t, size_t> counts;
+  for (const TrackedFile& sibling : siblings) {
+    if (const RegistryMatch* match = find_path_version(sibling, registry)) ++counts[match->version.value().checksum];
+  }
+  return counts;
+}
+
 }  // namespace
 
 std::set<const TrackedFile*> find_files_with_stored_sources(std::span<const TrackedFile> files,
@@ -42,6 +57,17 @@ std::set<const TrackedFile*> find_files_with_stored_sources(std::span<const Trac
     if (entry->second < provenance.source_count) matching_files.insert(&file);
   }
   return matching_files;
+}
+
+void check_reloaded_copies(std::span<const TrackedFile* const> files, RegistryView& registry) {
+  std::map<Path, std::map<uint64_t, size_t>> counts_by_directory;
+  for (const TrackedFile* file : files) {
+    const auto [entry, is_new] = counts_by_directory.try_emplace(Path(file->input.canonical_path).parent_path());
+    if (is_new) entry->second = count_known_siblings(*file, registry);
+    // The registry of release 0.4.0 can have the content key without a version.
+    const size_t stored_count = std::max<size_t>(count_equal_versions(*file, registry), 1);
+    if (++entry->second[file->records.checksum] > stored_count) refuse_moved_rows(*file);
+  }
 }
 
 bool may_have_unknown_sources(const TrackedFile& file, const RegistryView& registry) {

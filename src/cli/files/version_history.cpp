@@ -160,6 +160,11 @@ std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const Regi
   return matches;
 }
 
+size_t count_equal_versions(const TrackedFile& file, const RegistryView& registry) {
+  return std::ranges::count(list_history(file, registry), file.records.checksum,
+                            [](const RegistryMatch* match) { return match->version.value().checksum; });
+}
+
 bool may_have_live_records(const RegistryMatch* match) {
   return match != nullptr && (!match->is_undone || match->version.value().is_appended);
 }

@@ -21,6 +21,8 @@ const RegistryMatch* find_path_version(const TrackedFile& file, const RegistryVi
 // Returns the versions from which `file` may have grown, the oldest first: that at its path, and those that start as it
 // does. It omits most versions that share only the first record.
 std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const RegistryView& registry);
+// Returns how many versions, undone or not, have the records of `file`.
+size_t count_equal_versions(const TrackedFile& file, const RegistryView& registry);
 
 // Such a version describes a skipped file. `ingest_id`, `is_appended` and `omitted_record_count` are the original's.
 inline bool is_copy_version(const FileVersion& version) { return version.status_hash == 0; }

@@ -163,8 +163,8 @@ class LogReplay {
     FileActions actions;
     read_file(path, actions);
     // A commit can remove and add one path, in either order.
-    for (const auto& [file_path, is_deletion] : actions.removals) {
-      if (!actions.additions.contains(file_path)) remove_file(file_path, is_deletion);
+    for (const auto& [file_path, action] : actions.removals) {
+      if (!actions.additions.contains(file_path)) remove_file(file_path, action);
     }
     for (auto& [file_path, file] : actions.additions) {
       if (const auto entry = files_.find(file_path); entry != files_.end()) {
@@ -173,6 +173,8 @@ class LogReplay {
         const PartitionRemovals& removals = get_removals(file);
         auto& [may_be_rewritten, removed_paths, source_count] = file.provenance;
         may_be_rewritten |= !actions.removals.empty() || removed_rewritten_paths_.contains(file_path);
+        // A `remove` action may omit `partitionValues`, so its file can be from any partition.
+        may_be_rewritten |= !file.partition_fields.empty() && get_removals({}).deleted_count > 0;
         removed_paths = removals.paths;
         if (may_share_rows(file.column_ranges, removals.deleted_ranges)) source_count = removals.deleted_count;
         if (may_be_rewritten) source_count = removed_paths->size();
@@ -212,7 +214,7 @@ class LogReplay {
  private:
   struct FileActions {
     std::map<Path, DeltaFile> additions;
-    std::map<Path, bool> removals;  // With their `dataChange`.
+    std::map<Path, json> removals;
     std::vector<Path> sidecar_paths;
   };
 
@@ -221,7 +223,7 @@ class LogReplay {
       if (const json file = get_member(action, "add"); !file.is_null())
         actions.additions[resolve_path(table_directory_, file)] = parse_file(file);
       if (const json file = get_member(action, "remove"); !file.is_null())
-        actions.removals[resolve_path(table_directory_, file)] = is_data_change(file);
+        actions.removals[resolve_path(table_directory_, file)] = file;
       if (const json file = get_member(action, "sidecar"); !file.is_null())
         actions.sidecar_paths.push_back(resolve_path(table_directory_ / kDeltaLogName / "_sidecars", file));
       if (!get_member(action, "protocol").is_null()) protocol_ = action["protocol"];
@@ -235,14 +237,16 @@ class LogReplay {
     return removals_[{std::from_range, file.partition_fields | std::views::transform(&PartitionField::value)}];
   }
 
-  void remove_file(const Path& path, bool is_deletion) {
+  void remove_file(const Path& path, const json& action) {
     const auto node = files_.extract(path);
-    if (!node) return;
-    const DeltaFile& file = node.mapped();
+    // If the commit that added the file has expired, only `action` describes it.
+    const DeltaFile file =
+        node ? std::move(node.mapped())
+             : DeltaFile{.partition_fields = parse_partition_fields(action), .provenance = {.may_be_rewritten = true}};
     if (file.provenance.may_be_rewritten) removed_rewritten_paths_.insert(path);
     auto& [paths, deleted_count, deleted_ranges] = get_removals(file);
     paths->push_back(path);
-    if (!is_deletion) return;
+    if (!is_data_change(action)) return;
     deleted_ranges = deleted_count == 0 ? file.column_ranges : merge_column_ranges(deleted_ranges, file.column_ranges);
     deleted_count = paths->size();
   }
@@ -263,12 +267,18 @@ class LogReplay {
     if (const json statistics = get_member(action, "stats"); statistics.is_string())
       file.column_ranges = parse_column_ranges(statistics.get_ref<const std::string&>());
     if (action.contains("size")) file.size = action["size"].get<uint64_t>();
+    file.partition_fields = parse_partition_fields(action);
+    return file;
+  }
+
+  static std::vector<PartitionField> parse_partition_fields(const json& action) {
+    std::vector<PartitionField> fields;
     const json values = get_member(action, "partitionValues");
     for (const auto& [name, value] : values.items()) {
       const std::string text = value.is_null() ? "" : value.get<std::string>();
-      file.partition_fields.emplace_back(name, text.empty() ? std::nullopt : std::optional(text), /*is_logged=*/true);
+      fields.emplace_back(name, text.empty() ? std::nullopt : std::optional(text), /*is_logged=*/true);
     }
-    return file;
+    return fields;
   }
 
   Path table_directory_;
