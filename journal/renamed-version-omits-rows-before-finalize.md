@@ -8,7 +8,11 @@
 **Cause.** `take_entries` clears `inode_hash`, so `remove_superseded_versions` supersedes the copy at the new path, but not the
 original.
 
-**Fix.** Open. Proposed: without `inode_hash`, also supersede the original (same checksum and `ingest_id`) of a continued copy,
-unless it is unchanged at its own path.
+**Fix.** Without `inode_hash`, a continued copy also supersedes the versions with its checksum and `ingest_id` whose paths no
+longer start with their stored bytes. A test for an unchanged file, as first proposed, would also supersede an original that has
+grown at its own path.
 
-**Test.** `open_registry_finds: a_new_log_starts_with_a_renamed_early_version_before_finalize`.
+**Cost.** Without inodes, a rename cannot be told from a copy. If a copy grows, and its original then both grows and is renamed
+before the next ingest, the original is stored in full.
+
+**Test.** `ingest_before_finalize: a_new_log_starts_with_a_renamed_early_version_before_finalize`.

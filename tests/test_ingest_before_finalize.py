@@ -5,7 +5,7 @@ import shutil
 import pytest
 from support.cluster import Cluster
 from test_ingest_skip_stored import Spool, forget_ingests
-from test_ingest_version_history import rename_file
+from test_ingest_version_history import rename_file, store_file
 from test_upgrade import kill_migration
 from upgrade import create_disks_fixture
 from upgrade.archives import extract_archive
@@ -49,3 +49,23 @@ def test_a_rotated_file_is_stored_again_after_its_undo_before_finalize(unfinaliz
     spool.cluster.run_command("dataset", "undo", spool.dataset, "first")
     spool.run_ingest()
     assert spool.read_values() == [1, 2, 3]
+
+
+def test_a_new_log_starts_with_a_renamed_early_version_before_finalize(unfinalized_cluster):
+    spool = Spool(unfinalized_cluster)
+    store_file(spool, "log.csv", [7, 8])
+    rename_file(spool, "log.csv", "log-1.csv")
+    spool.store_new()
+    store_file(spool, "log-1.csv", [7, 8, 9, 10])
+    store_file(spool, "other.csv", [7, 8, 30])
+    values = spool.read_values()
+    assert values == [7, 7, 8, 8, 9, 10, 30]
+
+
+def test_a_log_grows_after_its_copy_grew_before_finalize(unfinalized_cluster):
+    spool = Spool(unfinalized_cluster)
+    store_file(spool, "log.csv", [7, 8])
+    store_file(spool, "copy.csv", [7, 8])
+    store_file(spool, "copy.csv", [7, 8, 9, 10])
+    store_file(spool, "log.csv", [7, 8, 30])
+    assert spool.read_values() == [7, 8, 9, 10, 30]

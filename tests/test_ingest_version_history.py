@@ -21,6 +21,28 @@ def rename_file(spool, name, new_name):
     (spool.directory / name).rename(spool.directory / new_name)
 
 
+def store_file(spool, name, values, *options):
+    spool.write_file(name, values)
+    spool.store_new(*options)
+
+
+def try_store_file(spool, name, values):
+    """Write the file and run --skip-stored. Return the exit status, 0 or 2, and the output."""
+    spool.write_file(name, values)
+    process = spool.cluster.finish_command(spool.start_ingest("--skip-stored"), expected_status=None)
+    assert process.returncode in (0, 2), process.stdout
+    return process.returncode, process.stdout
+
+
+def store_duplicate(spool):
+    store_file(spool, "log.csv", [1, 2, 3])
+    spool.run_ingest("--batch-id", "duplicate")
+
+
+def undo_batch(spool, batch_id):
+    spool.cluster.run_command("dataset", "undo", spool.dataset, batch_id)
+
+
 def test_a_grown_log_is_rotated_onto_the_path_of_an_earlier_log(spool):
     for first_value in (11, 21):
         spool.write_file("log.csv", [0, *range(first_value, first_value + 2)])

@@ -1,14 +1,11 @@
 """Open bugs of the file registry. Each test ends with the ingest that omits, duplicates or refuses rows."""
 
 import pytest
-import test_ingest_before_finalize
 from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import configure_storage
 from test_ingest_retractions import read_net_values, retract_files
 from test_ingest_skip_stored import Spool, forget_ingests
-from test_ingest_version_history import rename_file
-
-unfinalized_cluster = test_ingest_before_finalize.unfinalized_cluster
+from test_ingest_version_history import rename_file, store_duplicate, store_file, try_store_file, undo_batch
 
 
 @pytest.fixture(scope="module")
@@ -21,28 +18,6 @@ def spool(cluster):
     return Spool(cluster)
 
 
-def store_file(spool, name, values, *options):
-    spool.write_file(name, values)
-    spool.store_new(*options)
-
-
-def try_store_file(spool, name, values):
-    """Write the file and run --skip-stored. Return the exit status, 0 or 2, and the output."""
-    spool.write_file(name, values)
-    process = spool.cluster.finish_command(spool.start_ingest("--skip-stored"), expected_status=None)
-    assert process.returncode in (0, 2), process.stdout
-    return process.returncode, process.stdout
-
-
-def store_duplicate(spool):
-    store_file(spool, "log.csv", [1, 2, 3])
-    spool.run_ingest("--batch-id", "duplicate")
-
-
-def undo_batch(spool, batch_id):
-    spool.cluster.run_command("dataset", "undo", spool.dataset, batch_id)
-
-
 def forget_earlier_ingests(spool):
     forget_ingests(spool.cluster, spool.dataset)
     configure_storage(spool.cluster, batch_retention_seconds=100_000)
@@ -51,19 +26,6 @@ def forget_earlier_ingests(spool):
 def reuse_batch_id(spool, values):
     path = spool.write_file("b.csv", values)
     spool.cluster.run_command("ingest", spool.dataset, path, "--batch-id", "reused")
-
-
-@mark_open_bug("below feature version 7, no inode_hash relates a renamed version to its original")
-def test_a_new_log_starts_with_a_renamed_early_version_before_finalize(unfinalized_cluster):
-    spool = Spool(unfinalized_cluster)
-    store_file(spool, "log.csv", [7, 8])
-    rename_file(spool, "log.csv", "log-1.csv")
-    spool.store_new()
-    store_file(spool, "log-1.csv", [7, 8, 9, 10])
-    store_file(spool, "other.csv", [7, 8, 30])
-    values = spool.read_values()
-    with raise_as_bug():
-        assert values == [7, 7, 8, 8, 9, 10, 30]
 
 
 @mark_open_bug(

@@ -35,6 +35,16 @@ const FileVersion* find_continued_version(const FileVersion& appended, std::span
   return is_ambiguous ? nullptr : continued;
 }
 
+// Returns whether `copy` may be the file of `earlier` after a rename. Below feature version 7, no `inode_hash` shows
+// it.
+bool may_be_renamed_version(const FileVersion& earlier, const FileVersion& copy) {
+  if (!is_copy_version(copy) || (earlier.inode_hash != 0 && copy.inode_hash != 0) || earlier.path.empty() ||
+      earlier.ingest_id != copy.ingest_id)
+    return false;
+  const std::optional<FileStatus> status = read_file_status(earlier.path);
+  return !status || status->size < earlier.size || hash_file_sample(earlier.path, earlier.size) != earlier.sample_hash;
+}
+
 }  // namespace
 
 void remove_superseded_versions(std::vector<RegistryMatch>& matches, std::span<const RegistryMatch> predecessors,
@@ -62,7 +72,8 @@ void remove_superseded_versions(std::vector<RegistryMatch>& matches, std::span<c
     if (continued == nullptr || !matched_checksums.contains(continued->checksum)) continue;
     for (const auto& [earlier_index, match] : std::views::enumerate(predecessors.first(index))) {
       const FileVersion& earlier = match.version.value();
-      if (earlier.checksum == continued->checksum && (&earlier == continued || have_same_origin(earlier, *continued)))
+      if (earlier.checksum == continued->checksum && (&earlier == continued || have_same_origin(earlier, *continued) ||
+                                                      may_be_renamed_version(earlier, *continued)))
         are_superseded[earlier_index] = true;
     }
   }
