@@ -8,6 +8,9 @@ the undo.
 
 **Cause.** `find_stored_prefix` calls `check_file_not_edited` only if the path's last version is neither undone nor retracted.
 
-**Fix.** Open. Proposed: also call it if the predecessors with that checksum that are not undone outnumber `count_retractions`.
+**Fix.** It also calls it if the versions with that checksum and path that are not undone outnumber `count_retractions`. Versions
+from other paths do not count, so one of two equal files can still be retracted and corrected. `--replace` is unaffected.
 
-**Test.** `open_registry_finds: an_edited_file_is_refused_after_its_duplicate_was_removed`.
+**Limit.** An edit of the first row is not detected in this state, since the history is keyed by the first record.
+
+**Test.** `ingest_version_history: an_edited_file_is_refused_after_its_duplicate_was_removed`.

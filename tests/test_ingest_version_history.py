@@ -4,6 +4,7 @@ import gzip
 
 import pytest
 from test_ingest import ingest_within_memory_limit
+from test_ingest_retractions import read_net_values, retract_files
 from test_ingest_skip_stored import Spool
 
 
@@ -124,3 +125,15 @@ def test_a_file_differs_from_a_compressed_one_in_its_last_row(spool):
     spool.write_file("b.csv", [7, 2, 3])
     spool.store_new()
     assert spool.read_values() == [1, 2, 3, 7, 7]
+
+
+@pytest.mark.parametrize("removal", ["retract", "undo"])
+def test_an_edited_file_is_refused_after_its_duplicate_was_removed(spool, removal):
+    store_duplicate(spool)
+    if removal == "undo":
+        undo_batch(spool, "duplicate")
+    else:
+        retract_files(spool, {"x": [1, 2, 3]})
+    status, _ = try_store_file(spool, "log.csv", [1, 9, 3])
+    values = read_net_values(spool)
+    assert (status, values) == (2, [1, 2, 3])

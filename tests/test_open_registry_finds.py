@@ -28,22 +28,6 @@ def reuse_batch_id(spool, values):
     spool.cluster.run_command("ingest", spool.dataset, path, "--batch-id", "reused")
 
 
-@mark_open_bug(
-    "find_stored_prefix checks only the path's last version for an edit, and not whether a duplicate is live"
-)
-@pytest.mark.parametrize("removal", ["retract", "undo"])
-def test_an_edited_file_is_refused_after_its_duplicate_was_removed(spool, removal):
-    store_duplicate(spool)
-    if removal == "undo":
-        undo_batch(spool, "duplicate")
-    else:
-        retract_files(spool, {"x": [1, 2, 3]})
-    status, _ = try_store_file(spool, "log.csv", [1, 9, 3])
-    values = read_net_values(spool)
-    with raise_as_bug():
-        assert (status, values) == (2, [1, 2, 3])
-
-
 @mark_open_bug("count_retractions includes undone retractions, and has no count after kMaxLoggedFileCount files")
 @pytest.mark.parametrize("trigger", ["undone_retraction", "later_retractions"])
 def test_a_file_with_a_retracted_duplicate_is_not_reported_as_retracted(spool, trigger):

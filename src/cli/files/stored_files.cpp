@@ -66,6 +66,21 @@ void check_first_rows_are_new(std::span<const TrackedFile* const> files, Registr
   }
 }
 
+// Returns the ID of an ingest whose duplicate of `version`, from the path of `file`, is neither undone nor retracted.
+std::optional<std::string> find_live_duplicate(const TrackedFile& file, const FileVersion& version,
+                                               const RegistryView& registry) {
+  std::vector<FileVersion> duplicates;
+  for (const auto& [stored, is_undone] : list_predecessors(file, registry)) {
+    if (!is_undone && stored.value().checksum == version.checksum && !is_copy_version(*stored) &&
+        stored->path == file.input.canonical_path)
+      duplicates.push_back(*stored);
+  }
+  if (duplicates.empty()) return std::nullopt;
+  const size_t retraction_count =
+      count_retractions(duplicates.front(), registry).value_or(is_retracted(version, registry) ? 1 : 0);
+  return duplicates.size() > retraction_count ? std::optional(duplicates.back().ingest_id) : std::nullopt;
+}
+
 // Returns the first records of `file` that one of `predecessors`, or an ingest from before the registry, has stored.
 std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<const RegistryMatch> predecessors,
                                                RegistryView& registry, bool skips_stored_files,
@@ -75,14 +90,22 @@ std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<cons
   if (!matches.empty()) prefix = describe_stored_prefix(file, predecessors, matches, registry, options);
   // An edit can follow the rows of an earlier version.
   const RegistryMatch* previous = find_path_version(file, registry);
-  if (may_have_live_records(previous) && previous->version->added_column_count <= file.records.added_column_count) {
+  if (previous != nullptr && previous->version.value().added_column_count <= file.records.added_column_count) {
     const FileVersion& version = *previous->version;
     const bool is_matched = std::ranges::contains(
         matches, version.checksum, [](const RegistryMatch& match) { return match.version.value().checksum; });
-    if (!is_matched && !has_same_records(file, version) && !is_retracted(version, registry))
-      check_file_not_edited(file, version, options, thread_count);
+    if (!is_matched && !has_same_records(file, version)) {
+      if (may_have_live_records(previous) && !is_retracted(version, registry)) {
+        check_file_not_edited(file, version, options, thread_count);
+      } else if (const auto ingest_id = find_live_duplicate(file, version, registry);
+                 ingest_id && !registry.has_replaced_ingest()) {
+        FileVersion duplicate = version;  // Only the path's version has `scattered_checksums`.
+        duplicate.ingest_id = *ingest_id;
+        check_file_not_edited(file, duplicate, options, thread_count);
+      }
+    }
     // With --store-rewritten, it is a new file, and not the growth of an earlier version at this path.
-    if (!is_matched && prefix && prefix->version.path == file.input.canonical_path &&
+    if (may_have_live_records(previous) && !is_matched && prefix && prefix->version.path == file.input.canonical_path &&
         version.record_count > prefix->version.record_count &&
         version.first_record_checksum == prefix->version.first_record_checksum && options.stores_rewritten_files)
       return std::nullopt;
