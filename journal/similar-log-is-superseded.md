@@ -8,7 +8,9 @@ stores only the new rows.
 
 **Cause.** `find_continued_version` takes the latest version with the same path, count and samples, although the inodes differ.
 
-**Fix.** Open. Proposed: prefer a version with the same inode, and treat equal samples with different checksums as ambiguous
-otherwise.
+**Fix.** It prefers a version with the same inode.
 
-**Test.** `open_registry_finds: a_log_grows_after_a_similar_log_grew_at_its_earlier_path`.
+**Limit.** Before finalize, or if the log returned with another inode, the path still decides. Superseding neither version would
+let a new file lose its first rows.
+
+**Test.** `ingest_version_history: a_log_grows_after_a_similar_log_grew_at_its_earlier_path`.

@@ -137,3 +137,15 @@ def test_an_edited_file_is_refused_after_its_duplicate_was_removed(spool, remova
     status, _ = try_store_file(spool, "log.csv", [1, 9, 3])
     values = read_net_values(spool)
     assert (status, values) == (2, [1, 2, 3])
+
+
+def test_a_log_grows_after_a_similar_log_grew_at_its_earlier_path(spool):
+    store_file(spool, "log.csv", [0, 1, 2, 3])
+    rename_file(spool, "log.csv", "a.csv")
+    store_file(spool, "log.csv", [0, 1, 2, 9], "--store-rewritten")
+    rename_file(spool, "log.csv", "b.csv")
+    rename_file(spool, "a.csv", "log.csv")
+    store_file(spool, "log.csv", [0, 1, 2, 3, 4], "--store-rewritten")
+    try_store_file(spool, "b.csv", [0, 1, 2, 9, 10])
+    values = spool.read_values()
+    assert values == [0, 0, 1, 1, 2, 2, 3, 4, 9, 10]

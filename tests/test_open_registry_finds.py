@@ -71,20 +71,6 @@ def test_an_undone_file_stays_undone_after_its_batch_id_is_reused(spool, is_disp
         assert status == 2 or 50 in values
 
 
-@mark_open_bug("find_continued_version selects another log with the same path, record_count and record_samples")
-def test_a_log_grows_after_a_similar_log_grew_at_its_earlier_path(spool):
-    store_file(spool, "log.csv", [0, 1, 2, 3])
-    rename_file(spool, "log.csv", "a.csv")
-    store_file(spool, "log.csv", [0, 1, 2, 9], "--store-rewritten")
-    rename_file(spool, "log.csv", "b.csv")
-    rename_file(spool, "a.csv", "log.csv")
-    store_file(spool, "log.csv", [0, 1, 2, 3, 4], "--store-rewritten")
-    try_store_file(spool, "b.csv", [0, 1, 2, 9, 10])
-    values = spool.read_values()
-    with raise_as_bug():
-        assert values == [0, 0, 1, 1, 2, 2, 3, 4, 9, 10]
-
-
 @mark_open_bug("a history of kMaxHistorySizeForCopies versions records no copy, so the copied version is superseded")
 def test_a_copy_of_a_log_with_many_versions_grows(spool):
     for record_count in range(1, 67):

@@ -20,6 +20,13 @@ bool may_continue_version(const FileVersion& appended, const FileVersion& earlie
 
 // Returns the one of `earlier_matches` whose records the ingest of `appended` omitted, or null if that is ambiguous.
 const FileVersion* find_continued_version(const FileVersion& appended, std::span<const RegistryMatch> earlier_matches) {
+  // Several logs from one path can have equal counts and samples, so the inode takes precedence.
+  if (appended.inode_hash != 0 && appended.omitted_record_count > 0) {
+    for (const RegistryMatch& match : earlier_matches | std::views::reverse) {
+      const FileVersion& version = match.version.value();
+      if (version.inode_hash == appended.inode_hash && may_continue_version(appended, version)) return &version;
+    }
+  }
   const FileVersion* continued = nullptr;
   bool is_ambiguous = false;
   for (const RegistryMatch& match : earlier_matches | std::views::reverse) {
