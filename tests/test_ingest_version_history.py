@@ -149,3 +149,19 @@ def test_a_log_grows_after_a_similar_log_grew_at_its_earlier_path(spool):
     try_store_file(spool, "b.csv", [0, 1, 2, 9, 10])
     values = spool.read_values()
     assert values == [0, 0, 1, 1, 2, 2, 3, 4, 9, 10]
+
+
+@pytest.mark.parametrize("trigger", ["undone_retraction", "later_retractions"])
+def test_a_file_with_a_retracted_duplicate_is_not_reported_as_retracted(spool, trigger):
+    store_duplicate(spool)
+    retract_files(spool, {"x": [1, 2, 3]}, "--batch-id", "first")
+    if trigger == "undone_retraction":
+        undo_batch(spool, "first")
+        retract_files(spool, {"x": [1, 2, 3]}, "--batch-id", "second")
+    else:
+        store_file(spool, "other.csv", range(1000, 1256))
+        retract_files(spool, {str(value): [value] for value in range(1000, 1256)})
+    status, output = try_store_file(spool, "log.csv", [1, 2, 3, 4])
+    assert status == 2 and "some or all of them were undone or retracted" in output
+    store_file(spool, "log.csv", [4], "--store-rewritten")
+    assert read_net_values(spool) == [1, 2, 3, 4]

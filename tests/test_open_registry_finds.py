@@ -5,7 +5,7 @@ from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import configure_storage
 from test_ingest_retractions import read_net_values, retract_files
 from test_ingest_skip_stored import Spool, forget_ingests
-from test_ingest_version_history import rename_file, store_duplicate, store_file, try_store_file, undo_batch
+from test_ingest_version_history import rename_file, store_file, try_store_file, undo_batch
 
 
 @pytest.fixture(scope="module")
@@ -26,22 +26,6 @@ def forget_earlier_ingests(spool):
 def reuse_batch_id(spool, values):
     path = spool.write_file("b.csv", values)
     spool.cluster.run_command("ingest", spool.dataset, path, "--batch-id", "reused")
-
-
-@mark_open_bug("count_retractions includes undone retractions, and has no count after kMaxLoggedFileCount files")
-@pytest.mark.parametrize("trigger", ["undone_retraction", "later_retractions"])
-def test_a_file_with_a_retracted_duplicate_is_not_reported_as_retracted(spool, trigger):
-    store_duplicate(spool)
-    retract_files(spool, {"x": [1, 2, 3]}, "--batch-id", "first")
-    if trigger == "undone_retraction":
-        undo_batch(spool, "first")
-        retract_files(spool, {"x": [1, 2, 3]}, "--batch-id", "second")
-    else:
-        store_file(spool, "other.csv", range(1000, 1256))
-        retract_files(spool, {str(value): [value] for value in range(1000, 1256)})
-    _, output = try_store_file(spool, "log.csv", [1, 2, 3, 4])
-    with raise_as_bug():
-        assert "which were retracted since" not in output
 
 
 @mark_open_bug("find_undo_limit applies the undo of a reused batch ID to the versions of its earlier ingest")
