@@ -9,6 +9,9 @@ store it in full.
 **Cause.** `append_to_history` drops copies from `kMaxHistorySizeForCopies` entries on, and the log's own versions count toward
 that limit. Nothing then keeps the copied version from being superseded.
 
-**Fix.** Open. Proposed: count only copies toward the limit, and never supersede the version of the file's own path.
+**Fix.** Only copies count toward the limit, now `kMaxCopyCount`. The version of the file's own path can still be superseded,
+since otherwise a new log at a rotated log's path would lose its first rows.
 
-**Test.** `open_registry_finds: a_copy_of_a_log_with_many_versions_grows`.
+**Limit.** A history that has 64 copies records no further ones.
+
+**Test.** `ingest_version_history: a_copy_of_a_log_with_many_versions_grows`.

@@ -165,3 +165,13 @@ def test_a_file_with_a_retracted_duplicate_is_not_reported_as_retracted(spool, t
     assert status == 2 and "some or all of them were undone or retracted" in output
     store_file(spool, "log.csv", [4], "--store-rewritten")
     assert read_net_values(spool) == [1, 2, 3, 4]
+
+
+def test_a_copy_of_a_log_with_many_versions_grows(spool):
+    for record_count in range(1, 67):
+        store_file(spool, "a.csv", range(record_count))
+    store_file(spool, "b.csv", range(66))
+    store_file(spool, "a.csv", range(67))
+    status, _ = try_store_file(spool, "b.csv", [*range(66), 500, 501])
+    values = spool.read_values()
+    assert (status, values) == (0, [*range(67), 500, 501])

@@ -55,18 +55,6 @@ def test_an_undone_file_stays_undone_after_its_batch_id_is_reused(spool, is_disp
         assert status == 2 or 50 in values
 
 
-@mark_open_bug("a history of kMaxHistorySizeForCopies versions records no copy, so the copied version is superseded")
-def test_a_copy_of_a_log_with_many_versions_grows(spool):
-    for record_count in range(1, 67):
-        store_file(spool, "a.csv", range(record_count))
-    store_file(spool, "b.csv", range(66))
-    store_file(spool, "a.csv", range(67))
-    status, _ = try_store_file(spool, "b.csv", [*range(66), 500, 501])
-    values = spool.read_values()
-    with raise_as_bug():
-        assert (status, values) == (0, [*range(67), 500, 501])
-
-
 @mark_open_bug("find_stored_records lets a shorter file of the same ingest supersede a log's own version")
 def test_a_log_grows_while_a_shorter_file_with_its_start_arrives(spool):
     store_file(spool, "log.csv", [7, 8])

@@ -7,8 +7,8 @@
 namespace tercet {
 namespace {
 
-// A longer history gets no further copies, so a file that is delivered again and again costs no more lookups.
-constexpr uint64_t kMaxHistorySizeForCopies = 64;
+// Per history, so that a file that is delivered again and again costs no more lookups.
+constexpr uint64_t kMaxCopyCount = 64;
 
 // The `record_count` of this key's version is the size of the list.
 RegistryKey make_history_size_key(uint64_t first_checksum) {
@@ -198,7 +198,15 @@ void RegistryUpdate::append_to_history(FileVersion version) {
   const uint64_t first_checksum = version.first_record_checksum;
   uint64_t& size =
       history_sizes_.try_emplace(first_checksum, get_history_size(first_checksum, registry_)).first->second;
-  if (is_copy_version(version) && size >= kMaxHistorySizeForCopies) return;
+  if (is_copy_version(version)) {
+    const auto [copy_count, is_new] = copy_counts_.try_emplace(first_checksum);
+    if (is_new) {
+      copy_count->second =
+          std::ranges::count_if(registry_.get_list(make_history_size_key(first_checksum)),
+                                [](const RegistryMatch* match) { return is_copy_version(match->version.value()); });
+    }
+    if (copy_count->second++ >= kMaxCopyCount) return;
+  }
   entries_.push_back({make_history_key(first_checksum, size++), std::move(version)});
 }
 

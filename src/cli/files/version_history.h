@@ -52,9 +52,10 @@ class RegistryUpdate {
 
   const RegistryView& registry_;
   std::vector<RegistryEntry> entries_;
-  // Both by the first record's checksum.
+  // All by the first record's checksum.
   std::map<uint64_t, size_t> latest_indexes_;  // In `entries_`.
   std::map<uint64_t, uint64_t> history_sizes_;
+  std::map<uint64_t, uint64_t> copy_counts_;
 };
 
 // Any ingest that stores records of `file`, or another version from its path, changes one of these keys.
