@@ -6,7 +6,7 @@
 not start with" its stored records, which it does. Release 0.4.0 stores its new rows. If the copy was also renamed, both releases
 store it in full.
 
-**Cause.** `append_to_history` drops copies from `kMaxHistorySizeForCopies` entries on, and the log's own versions count toward
+**Cause.** `append_to_history` drops copies from 64 entries on, and the log's own versions count toward
 that limit. Nothing then keeps the copied version from being superseded.
 
 **Fix.** Only copies count toward the limit, now `kMaxCopyCount`. The version of the file's own path can still be superseded,

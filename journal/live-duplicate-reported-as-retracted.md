@@ -9,10 +9,14 @@ follow. When the file grows, `--skip-stored` says that its rows were retracted, 
 **Cause.** `count_retractions` includes undone retractions, and has no result once the log is full. `describe_stored_prefix` then
 treats every duplicate as cancelled.
 
-**Fix.** `is_removal_exact` is cleared if there are several duplicates, and either the count is unknown or no file of retractions
-came between two of them. The error then says that some or all rows were removed, and names a remedy for each case.
+**Fix.** The repetition of an undone retraction replaces it in the log, if it is the last entry. If the count is unknown and there
+are several duplicates, `is_removal_exact` is cleared: the error says that some or all rows were removed, and names a remedy for
+each case.
 
-**Cost.** The grown file is still refused, where 0.4.0 stores its new rows. If both duplicates were retracted, it needs a new
-`--batch-id`. An undone retraction is still counted before finalize, or if another file was retracted between the duplicates.
+**Failed attempt.** Clearing `is_removal_exact` for any two simultaneous duplicates also changed the error after both were
+retracted, which `a_file_grows_after_both_duplicates_were_retracted` caught.
+
+**Limit.** An undone retraction still counts if another file of retractions came before its repetition. After 256 later files of
+retractions, the grown file is refused, where 0.4.0 stores its new rows.
 
 **Test.** `ingest_version_history: a_file_with_a_retracted_duplicate_is_not_reported_as_retracted`.

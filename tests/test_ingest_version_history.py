@@ -162,8 +162,10 @@ def test_a_file_with_a_retracted_duplicate_is_not_reported_as_retracted(spool, t
         store_file(spool, "other.csv", range(1000, 1256))
         retract_files(spool, {str(value): [value] for value in range(1000, 1256)})
     status, output = try_store_file(spool, "log.csv", [1, 2, 3, 4])
-    assert status == 2 and "some or all of them were undone or retracted" in output
-    store_file(spool, "log.csv", [4], "--store-rewritten")
+    assert status == (0 if trigger == "undone_retraction" else 2)
+    if trigger == "later_retractions":
+        assert "some or all of them were undone or retracted" in output
+        store_file(spool, "log.csv", [4], "--store-rewritten")
     assert read_net_values(spool) == [1, 2, 3, 4]
 
 

@@ -88,7 +88,8 @@ std::vector<RegistryKey> list_live_keys(const FileVersion& version, const Regist
 
 std::vector<RegistryKey> list_retraction_keys(const FileRecords& records) {
   std::vector<RegistryKey> keys = {make_count_key(), make_retraction_log_key(records.added_column_count)};
-  if (const auto digest = find_cancelled_digest(records)) keys.push_back(make_successor_key(*digest));
+  if (const auto digest = find_cancelled_digest(records))
+    keys.append_range(std::array{make_successor_key(*digest), make_retraction_key(*digest)});
   return keys;
 }
 
@@ -205,7 +206,13 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
                                                      .scattered_checksums = file.cancelled_checksums,
                                                      .omitted_record_count = file.stored_record_count,
                                                      .retraction_count = retraction_count}});
-      if (!logs.contains(count)) logs[count] = read_log(count, registry);
+      if (!logs.contains(count)) {
+        std::vector<RecordDigest>& log = logs[count] = read_log(count, registry);
+        // The repetition of an undone retraction replaces it, so that count_retractions counts only one.
+        const RegistryMatch* previous = registry.find_entry(make_retraction_key(*digest));
+        if (previous != nullptr && previous->is_undone && !log.empty() && log.back().checksum == digest->checksum)
+          log.pop_back();
+      }
       logs[count].push_back(*digest);
     }
     retraction_count += file.records.may_cancel_file() ? 1 : 0;

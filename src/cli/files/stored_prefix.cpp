@@ -89,15 +89,9 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
     duplicates.push_back(&version);
     if (version.is_appended || !matched_checksums.contains(version.checksum)) return true;
     const std::optional<size_t> retraction_count = count_retractions(*duplicates.front(), registry);
-    if (!retraction_count || duplicates.size() <= *retraction_count) {
-      // `retraction_count` includes undone retractions, so one of two simultaneous duplicates may be live.
-      if (duplicates.size() > 1) {
-        const FileVersion& previous = *duplicates[duplicates.size() - 2];
-        const bool were_simultaneous = version.host_hash != 0 && previous.retraction_count == version.retraction_count;
-        prefix.is_removal_exact &= retraction_count.has_value() && !were_simultaneous;
-      }
-      return true;
-    }
+    // Without a count, one of several duplicates may be live.
+    if (!retraction_count && duplicates.size() > 1) prefix.is_removal_exact = false;
+    if (!retraction_count || duplicates.size() <= *retraction_count) return true;
     cancelled_duplicate = duplicates.front();
     return false;
   };
