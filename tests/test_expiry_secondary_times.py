@@ -13,6 +13,7 @@ HOUR_MS = 3_600_000
 FIRST_DAY = 20_000
 WATERMARK = (FIRST_DAY + 2) * DAY_MS
 SCHEMA = {"start_time": "timestamp", "duration_ms": "u32", "export_time": "timestamp", "bytes": "u64"}
+NTP_ROLLOVER_TIME = 2_085_978_496_000  # 2036-02-07, which an exporter with an unset clock reports.
 COLUMNS = ["end_time", "export_time"]
 
 
@@ -32,6 +33,12 @@ def ingest_month(cluster, dataset):
     start_times = FIRST_DAY * DAY_MS + HOUR_MS * np.arange(32 * 24)
     durations = np.where(start_times == WATERMARK - HOUR_MS, 5 * HOUR_MS, 1000)
     return ingest_flows(cluster, dataset, start_times, durations)
+
+
+def ingest_wrong_export_time(cluster, dataset):
+    """Ingest one flow with the batch ID "wrong" and `export_time` NTP_ROLLOVER_TIME."""
+    columns = {"start_time": [FIRST_DAY * DAY_MS], "duration_ms": [1], "export_time": [NTP_ROLLOVER_TIME], "bytes": [1]}
+    cluster.ingest_table(dataset, build_table(SCHEMA, columns), SCHEMA, "--batch-id", "wrong")
 
 
 def run_job(cluster, dataset, **fields):
@@ -99,6 +106,30 @@ def test_a_folding_affects_end_time_but_no_other_column(cluster):
     expire_before(cluster, "folded", FIRST_DAY + 2)
     assert_refused(cluster, "folded", "end_time", f"end_time >= {WATERMARK}")
     assert count_records(cluster, "folded", f"export_time < {WATERMARK}") == 1
+
+
+@pytest.mark.parametrize("cluster_fixture", ["cluster", "unfinalized_cluster"])
+def test_an_undone_ingest_does_not_refuse_later_jobs(request, cluster_fixture):
+    cluster = request.getfixturevalue(cluster_fixture)
+    ingest_flows(cluster, "undone", [FIRST_DAY * DAY_MS], HOUR_MS)
+    ingest_wrong_export_time(cluster, "undone")
+    cluster.run_command("dataset", "undo", "undone", "wrong")
+    ingest_flows(cluster, "undone", [FIRST_DAY * DAY_MS + 1], 1)
+    for day in [FIRST_DAY + 100, FIRST_DAY + 200]:
+        ingest_flows(cluster, "undone", [day * DAY_MS], 1)
+        expire_before(cluster, "undone", day - 30)
+        assert count_records(cluster, "undone", f"export_time >= {day * DAY_MS}") == 1
+    assert_refused(cluster, "undone", "export_time", f"export_time >= {FIRST_DAY * DAY_MS + HOUR_MS}")
+
+
+def test_an_undo_keeps_the_times_of_other_ingests_in_its_partition(cluster):
+    ingest_flows(cluster, "shared", [FIRST_DAY * DAY_MS] * 100, 1)
+    ingest_wrong_export_time(cluster, "shared")
+    ingest_flows(cluster, "shared", [WATERMARK - 1], 5 * HOUR_MS)
+    cluster.run_command("dataset", "undo", "shared", "wrong")
+    ingest_flows(cluster, "shared", [WATERMARK + DAY_MS], 1)
+    expire_before(cluster, "shared", FIRST_DAY + 2)
+    assert_refused(cluster, "shared", "export_time", f"export_time >= {WATERMARK + HOUR_MS}")
 
 
 def test_a_cluster_that_is_not_finalized_expires_and_checks_bounds(unfinalized_cluster):

@@ -120,6 +120,13 @@ def test_undo_restores_the_time_zone(cluster):
         assert cluster.run_json("dataset", "describe", "zones")["timezone"] is None
     ingest_noon(5, "--timezone", "+05:00")
     assert ingest_noon(6) == "2026-01-06T07:00:00.000Z"
+    # An expiry of all records keeps the zone, and lets the next ingest replace it.
+    cluster.run_command("dataset", "expire", "zones", "--before", "2026-01-07")
+    ingest_noon(7, "--timezone", "+09:00")
+    assert cluster.run_json("dataset", "describe", "zones")["timezone"] == "+09:00"
+    cluster.run_command("dataset", "undo", "zones", "7")
+    assert cluster.run_json("dataset", "describe", "zones")["timezone"] == "+05:00"
+    assert ingest_noon(8) == "2026-01-08T07:00:00.000Z"
 
 
 @pytest.mark.parametrize("time", ["20260106", "1767657600"])

@@ -259,3 +259,20 @@ def test_ingest_works_through_a_long_outage_of_one_of_four_racks(start_cluster):
     # 3.6% of each disk, which does not fit between half of the headroom and the reserve.
     ingest_rows(cluster, "new", generate_rows(300_000, seed=0))
     assert cluster.run_json("dataset", "describe", "new")["record_count"] == 300_000
+
+
+def test_ingest_works_through_a_long_outage_of_one_of_five_racks(start_cluster):
+    cluster = start_cluster(5, "64MiB", options=["--racks", 5])
+    worker_ids = cluster.list_process_ids("worker")
+    mount_small_disks(cluster, worker_ids, "64m")
+    while (used_share := measure_used_share(cluster, worker_ids)) < 0.74:
+        row_count = 1_000_000 if used_share < 0.6 else 300_000 if used_share < 0.71 else 60_000
+        ingest_rows(cluster, "t", generate_rows(row_count, seed=len(cluster.commands)))
+        cluster.wait_until_healthy()
+    configure_storage(cluster, repair_grace_seconds=1)
+    kill_workers(cluster, worker_ids[4:])
+    with contextlib.suppress(TimeoutError):  # 12 grace periods end after 12 s.
+        wait_until(lambda: measure_used_share(cluster, worker_ids[:4]) > 0.95, "the disks fill", timeout_seconds=35)
+    # Two copies take 6.6% of the remaining disks, which have 8% between the headroom and the reserve.
+    ingest_rows(cluster, "new", generate_rows(1_100_000, seed=0))
+    assert cluster.run_json("dataset", "describe", "new")["record_count"] == 1_100_000

@@ -116,8 +116,9 @@ def test_end_time_does_not_hide_an_expired_start_time(cluster):
     cluster.run_command("dataset", "expire", "long", "--before", format_time(watermark))
     where = f"end_time >= {watermark + DAY}"
     jobs = [make_count_job("long", where + suffix) for suffix in ["", f" and start_time < {watermark}"]]
+    jobs.append(make_count_job("long", f"end_time >= {watermark + 5000}"))  # The expired flow ends later.
     reports = cluster.run_batch(jobs, expected_status=None)["jobs"]
-    assert [job["error"] and "allow_expired" in job["error"] for job in reports] == [None, True]
+    assert [job["error"] and "allow_expired" in job["error"] for job in reports] == [None, True, True]
 
 
 def test_now_is_kept_by_a_restart_a_reattach_and_reruns(start_cluster):

@@ -50,6 +50,18 @@ void add_summary(Dataset& dataset, const CommitIngest& change, uint64_t sequence
   summaries.back().record_count += change.ingest.record_count;
 }
 
+// A partition that also has other ingests stays, since a summary cannot be subtracted.
+void undo_summary(Dataset& dataset, const IngestRecord& ingest, uint64_t sequence) {
+  const auto partition = std::ranges::find(dataset.summaries, ingest.sequence, &SummaryPartition::added_sequence);
+  if (partition == dataset.summaries.end() || partition->record_count != ingest.record_count) return;
+  partition->record_count = 0;
+  partition->removed_sequence = std::min(partition->removed_sequence, sequence);
+}
+
+bool is_undone(const SummaryPartition& partition, uint64_t sequence) {
+  return partition.record_count == 0 && partition.removed_sequence <= sequence;
+}
+
 void apply_watermark(Dataset& dataset, const ReplaceGroups& change, uint64_t sequence) {
   dataset.watermarks[sequence] = change.watermark;
   for (SummaryPartition& partition : dataset.summaries) {
@@ -63,12 +75,12 @@ void apply_watermark(Dataset& dataset, const ReplaceGroups& change, uint64_t seq
   }
 }
 
-// Covers the partitions with a time below the watermark of `sequence`, including the removed ones until their purge.
+// Covers the partitions with a time below the watermark of `sequence`, including the expired ones until their purge.
 TimeMaxima compute_partition_times(const Dataset& dataset, uint64_t sequence) {
   const Word watermark = dataset.get_watermark(sequence);
   TimeMaxima times;
   for (const SummaryPartition& partition : dataset.summaries) {
-    if (partition.added_sequence <= sequence &&
+    if (partition.added_sequence <= sequence && !is_undone(partition, sequence) &&
         partition.summary.bounds[*find_time_word(dataset.schema)].minimum < watermark)
       merge_time_maxima(times, compute_expired_times(dataset.schema, partition.summary, watermark));
   }
@@ -306,7 +318,9 @@ void Dataset::replace_groups(const ReplaceGroups& change, const HistoryPosition&
   }
   if (change.undone_ingest) {
     ingests.mark_undone(*change.undone_ingest, position.index);
-    undo_timezone(*this, std::get<IngestRecord>(change.undone_ingest->second.content).sequence);
+    const auto& ingest = std::get<IngestRecord>(change.undone_ingest->second.content);
+    undo_timezone(*this, ingest.sequence);
+    undo_summary(*this, ingest, position.sequence);
   }
   filtered_sequence = std::max(filtered_sequence, change.filtered_sequence.value_or(0));
   netted_sequence = std::max(netted_sequence, change.netted_sequence);
@@ -332,9 +346,11 @@ TimeMaxima Dataset::get_expired_times(uint64_t sequence) const {
   if (const auto next = expired_times.upper_bound(sequence); next != expired_times.begin())
     return std::prev(next)->second;
   const Word watermark = get_watermark(sequence);
-  if (watermark == 0 || summaries.empty()) return {};
+  const auto oldest =
+      std::ranges::find_if(summaries, [&](const auto& partition) { return !is_undone(partition, sequence); });
+  if (watermark == 0 || oldest == summaries.end()) return {};
   // The oldest remaining partition is a sample of those that were purged.
-  TimeMaxima times = compute_expired_times(schema, summaries.front().summary, watermark);
+  TimeMaxima times = compute_expired_times(schema, oldest->summary, watermark);
   merge_time_maxima(times, compute_partition_times(*this, sequence));
   return times;
 }

@@ -1,5 +1,6 @@
 #include "coordinator/storage/repair_planner.h"
 
+#include <map>
 #include <ranges>
 
 #include "base/failpoint.h"
@@ -13,13 +14,24 @@ constexpr size_t kGroupsPerPass = 10'000;
 constexpr Duration kMaxExposureDuration = 10s;
 // After an outage of this many grace periods, substitute copies may take half of the headroom.
 constexpr int kLongOutageGraceCount = 12;
-// The same for those that cannot replace the lost rack, and would fill the other racks.
+// The same while a whole rack is down, and for copies that cannot replace the lost rack.
 constexpr Duration kLongDomainOutageDuration = 24h;
 // Bounds the disk space of the extra copies that moves make before the old ones are deleted.
 constexpr size_t kMaxQueuedMoveCount = 32;
 // Bounds the search for a worker with free space, which is repeated every second for each waiting group.
 constexpr size_t kMaxSkippedWorkerCount = 8;
 constexpr uint64_t kAssumedLinkBytesPerSecond = 1'250'000'000;
+
+// Returns whether all members of a rack are down, and none has been for kLongDomainOutageDuration.
+bool has_recent_rack_outage(const ReplicaMap& replicas) {
+  std::map<uint32_t, bool> is_recent_by_domain;
+  for (const StorageWorker& worker : replicas.get_workers() | std::views::values) {
+    if (!worker.is_member || worker.info.description.rack.empty()) continue;
+    is_recent_by_domain.try_emplace(worker.domain, true).first->second &=
+        !worker.is_up && !replicas.is_unavailable_for(worker, kLongDomainOutageDuration);
+  }
+  return std::ranges::contains(is_recent_by_domain | std::views::values, true);
+}
 
 }  // namespace
 
@@ -88,7 +100,9 @@ void RepairPlanner::update_substitute_demand() {
   for (const StorageWorker& worker : replicas_.get_workers() | std::views::values) {
     if (worker.is_keeping_copies()) targets.push_back(worker.id);
   }
-  do_all_substitutes_fit_ = demand_bytes > 0 && demand_bytes <= disk_space_.get_long_outage_space_bytes(targets);
+  // During a rack's outage, the headroom is not available to substitutes.
+  do_all_substitutes_fit_ = demand_bytes > 0 && !has_recent_rack_outage(replicas_) &&
+                            demand_bytes <= disk_space_.get_long_outage_space_bytes(targets);
 }
 
 bool RepairPlanner::plan_repairs() {

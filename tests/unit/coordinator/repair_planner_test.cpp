@@ -194,7 +194,7 @@ TEST(RepairPlannerTest, RepairAfterARackOutageLeavesHeadroom) {
 }
 
 TEST(RepairPlannerTest, ALongOutageTakesTheHeadroomOnlyIfAllSubstitutesFit) {
-  for (const auto& [rack_count, duration] : {std::pair(3U, 24h), std::pair(4U, 2h)}) {
+  for (const uint32_t rack_count : {3U, 4U}) {
     // The share of the remaining disks that all copies need.
     for (const uint64_t required_percent : {93, 97, 105}) {
       SCOPED_TRACE(testing::Message() << rack_count << " racks, " << required_percent << "%");
@@ -203,7 +203,7 @@ TEST(RepairPlannerTest, ALongOutageTakesTheHeadroomOnlyIfAllSubstitutesFit) {
       cluster.disk_bytes = cluster.get_max_stored_bytes() * rack_count / (rack_count - 1) * 100 / required_percent;
       for (WorkerId id = 0; id < 12 / rack_count; ++id) cluster.set_state(id, WorkerState::kDown);
       cluster.advance_time(15min);
-      cluster.skip_time(duration - 30min);
+      cluster.skip_time(24h - 30min);
       cluster.advance_time(5min);
       EXPECT_LE(cluster.get_max_stored_bytes(), cluster.disk_bytes * 90 / 100);
       cluster.advance_time(20min);
@@ -213,6 +213,19 @@ TEST(RepairPlannerTest, ALongOutageTakesTheHeadroomOnlyIfAllSubstitutesFit) {
       EXPECT_LE(cluster.get_max_stored_bytes(), cluster.disk_bytes * (required_percent < 95 ? 95 : 90) / 100);
     }
   }
+}
+
+TEST(RepairPlannerTest, ALongOutageOfPartOfARackTakesTheHeadroomAfterTwelveGracePeriods) {
+  ModelCluster cluster(12, 4);
+  cluster.add_groups(12, kGiB);
+  cluster.disk_bytes = cluster.get_max_stored_bytes() * 12 / 10 * 100 / 93;
+  for (const WorkerId id : {0, 1}) cluster.set_state(id, WorkerState::kDown);
+  cluster.advance_time(15min);
+  cluster.skip_time(90min);
+  cluster.advance_time(5min);
+  EXPECT_GT(cluster.count_under_replicated(), 0);
+  cluster.advance_time(20min);
+  EXPECT_THAT(cluster.list_up_holder_sets(), testing::Each(testing::SizeIs(3)));
 }
 
 TEST(RepairPlannerTest, ASecondCopyMayTakeTheHeadroom) {
