@@ -9,6 +9,9 @@ records, with status 0. This lasts for a whole retention period after the upgrad
 
 **Smallest fix.** Use the column's maximum for a partition with an ingest that lacks `max_lags`. That refuses more jobs if one ingest spans many days.
 
+**Not done.** That fix was rejected on reading the code, and not built. After one ingest of a month, it refuses every bound in that month, which 0.4.0
+answers correctly and `test_a_cluster_that_is_not_finalized_expires_and_checks_bounds` requires. An exact bound needs a scan of the expiring rows.
+
 **Test.** `test_a_bound_that_a_record_expired_after_finalize_reaches_fails` in `tests/test_open_expiry_finds.py`.
 
 **Open.**

@@ -9,6 +9,9 @@ lasted over a second. 0.4.0 answers correctly, and so does 0.4.1 after `cluster 
 
 **Smallest fix.** Give the check the snapshot's `expired_times`, which covers only the oldest partitions, without storing it in the profile.
 
+**Not done.** That fix was rejected on reading the code, and not built. A new leader plans a batch again from its stored profile, and the snapshot's
+estimate changes with each purge, so a resumed batch could get other plans. The profile of version 6 has no field for the value.
+
 **Test.** `test_a_retained_long_flow_does_not_refuse_a_job_before_finalize` in `tests/test_open_expiry_finds.py`.
 
 **Open.**

@@ -7,8 +7,14 @@
 
 **Cause.** An undo leaves the ingest in its summary partition, and `add_expired_times` only raises the maxima.
 
-**Smallest fix.** Skip a partition whose ingests were all undone. Shared partitions and deletions need the maxima of the rows that an expiry removes.
+**Fix.** An undo or replacement removes the summary partition if it has only that ingest, and the expiry check skips such a partition. The format is
+unchanged.
 
-**Test.** `test_an_undone_ingest_does_not_refuse_later_jobs` in `tests/test_open_expiry_finds.py`.
+**Rejected.** Subtracting each undone ingest's record count from its partition: after a purge, the ingest's sequence can select an earlier partition,
+whose expired records would then be missed.
 
-**Open.**
+**Tests.** `test_expiry_secondary_times.py`: `an_undone_ingest_does_not_refuse_later_jobs`, `an_undo_keeps_the_times_of_other_ingests_in_its_partition`.
+
+**Open** if the partition has other ingests, which is usual for an ingest with under 1/16 of the dataset's records, and for `dataset delete` and undos
+by 0.4.0. These need the maxima of the rows that an expiry removes. `test_an_undone_ingest_in_a_shared_partition_does_not_refuse_later_jobs` in
+`tests/test_open_expiry_finds.py` shows it.

@@ -114,6 +114,9 @@ def test_an_undone_ingest_does_not_refuse_later_jobs(request, cluster_fixture):
     ingest_flows(cluster, "undone", [FIRST_DAY * DAY_MS], HOUR_MS)
     ingest_wrong_export_time(cluster, "undone")
     cluster.run_command("dataset", "undo", "undone", "wrong")
+    if cluster_fixture == "unfinalized_cluster":
+        cluster.wait_until_healthy()
+        cluster.run_command("cluster", "finalize")
     ingest_flows(cluster, "undone", [FIRST_DAY * DAY_MS + 1], 1)
     for day in [FIRST_DAY + 100, FIRST_DAY + 200]:
         ingest_flows(cluster, "undone", [day * DAY_MS], 1)

@@ -1,7 +1,7 @@
 """Expected failures for the expiry check on secondary times."""
 
 import pytest
-import test_open_registry_finds
+import test_ingest_before_finalize
 from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import DAY_MS, expire_before
 from test_expiry_secondary_times import (
@@ -14,7 +14,7 @@ from test_expiry_secondary_times import (
     run_job,
 )
 
-unfinalized_cluster = test_open_registry_finds.unfinalized_cluster
+unfinalized_cluster = test_ingest_before_finalize.unfinalized_cluster
 
 
 def parametrize_trigger(name, reason):

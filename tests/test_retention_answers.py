@@ -121,7 +121,7 @@ def test_undo_restores_the_time_zone(cluster):
     ingest_noon(5, "--timezone", "+05:00")
     assert ingest_noon(6) == "2026-01-06T07:00:00.000Z"
     # An expiry of all records keeps the zone, and lets the next ingest replace it.
-    cluster.run_command("dataset", "expire", "zones", "--before", "2026-01-07")
+    cluster.run_command("dataset", "expire", "zones", "--before", "2026-01-07", "--allow-empty")
     ingest_noon(7, "--timezone", "+09:00")
     assert cluster.run_json("dataset", "describe", "zones")["timezone"] == "+09:00"
     cluster.run_command("dataset", "undo", "zones", "7")

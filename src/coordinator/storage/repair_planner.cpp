@@ -23,7 +23,7 @@ constexpr size_t kMaxSkippedWorkerCount = 8;
 constexpr uint64_t kAssumedLinkBytesPerSecond = 1'250'000'000;
 
 // Returns whether all members of a rack are down, and none has been for kLongDomainOutageDuration.
-bool has_recent_rack_outage(const ReplicaMap& replicas) {
+bool has_recent_rack_outage(ReplicaMap& replicas) {
   std::map<uint32_t, bool> is_recent_by_domain;
   for (const StorageWorker& worker : replicas.get_workers() | std::views::values) {
     if (!worker.is_member || worker.info.description.rack.empty()) continue;
