@@ -15,6 +15,8 @@ at 90%, as in 0.4.0. The planner sums the waiting groups once a second.
 **Rejected.** Only the floor of 5%: ingests would have 3% of the disks instead of 8%, and many groups would still have two copies. Deleting
 substitutes when ingests need their space: that removes acknowledged copies, and one large ingest is faster than the deletion.
 
+Later, [every outage of a whole rack](five-rack-outage-refuses-ingest.md) got the wait of 24 hours.
+
 **Cost.** If the whole repair ends between 90% and 95%, ingests have that much less space than in 0.4.0. If it needs more, the remaining groups keep
 two copies until the worker returns or is decommissioned, or space is added. The sum is over the cluster, so with uneven racks a repair can start
 and stop at the 5%.
