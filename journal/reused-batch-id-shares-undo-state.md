@@ -13,5 +13,8 @@ version.
 **Fix.** Open. Proposed: apply a remembered ingest's state only to entries from its change index on, and store `is_undone` in a
 displaced version.
 
+Not attempted: `IngestRecord` has no change index of its commit, since `mark_undone` rewrites its entry, and `FileVersion` has no
+`is_undone`. Both parts of that proposal change a stored format.
+
 **Test.** `open_registry_finds: the_undo_of_a_reused_batch_id_leaves_the_earlier_file_stored`,
 `an_undone_file_stays_undone_after_its_batch_id_is_reused`.
