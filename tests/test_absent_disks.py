@@ -13,6 +13,7 @@ from support.disks import (
     get_mounted_directory,
     has_mount_namespaces,
     hide_data_directory,
+    inject_system_call_fault,
     mount_small_disks,
     resize_disk,
 )
@@ -204,13 +205,17 @@ def test_a_worker_whose_failed_disk_has_the_last_copies_is_not_removed(start_clu
     directory = cluster.get_data_directory("worker-0")
     for path in directory.glob("disk-0/segments/*"):
         path.rename(directory / "disk-1/segments" / path.name)
-    with hide_data_directory(cluster, "worker-0", "disk-1"):
-        cluster.run_command("cluster", "up")
-        wait_for_disk(cluster, "disk-1", state="failed")
-        process = cluster.start_command("cluster", "decommission", "worker-0")
-        with pytest.raises(subprocess.TimeoutExpired):
-            process.wait(timeout=6)
-    cluster.finish_command(process)
+    with contextlib.ExitStack() as stack:
+        with hide_data_directory(cluster, "worker-0", "disk-1"):
+            cluster.run_command("cluster", "up")
+            wait_for_disk(cluster, "disk-1", state="failed")
+            process = cluster.start_command("cluster", "decommission", "worker-0")
+            with pytest.raises(subprocess.TimeoutExpired):
+                process.wait(timeout=6)
+            # The worker reports the disk's return well before its files.
+            paths = [directory / "disk-0/segments"]
+            stack.enter_context(inject_system_call_fault(cluster, "worker-0", "getdents64", "delay_enter=1s", paths))
+        cluster.finish_command(process)
     assert_dataset_equals(cluster, "t", tables)
 
 

@@ -25,7 +25,7 @@ constexpr Duration kInventoryTimeout = 10s;
 bool StorageWorker::has_free_space() const { return !info.load.is_disk_full(); }
 
 bool StorageWorker::has_failed_disk() const {
-  return std::ranges::contains(disks, DiskState::kFailed, &DiskStatus::state);
+  return had_failed_disk || std::ranges::contains(disks, DiskState::kFailed, &DiskStatus::state);
 }
 
 StorageWorker& ReplicaMap::get_worker(WorkerId id) {

@@ -54,6 +54,7 @@ struct StorageWorker {
   uint64_t incarnation = 0;            // Of its last request; 0 until it has called this leader.
   bool is_reconciled = false;          // `incarnation` has completed an inventory.
   bool was_reconciled = false;         // Any incarnation has, so this leader knows what the worker holds.
+  bool had_failed_disk = false;        // Since its last complete inventory. A disk's return precedes its files.
   bool is_up = false;                  // It is a member, and `incarnation` is reconciled and sends heartbeats.
   Clock::time_point unavailable_time;  // When it ceased to be up, or this leader first knew of it.
   uint64_t reported_change_count = 0;  // Of `incarnation`; see SyncStorageRequest.
