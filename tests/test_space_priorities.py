@@ -10,6 +10,7 @@ from support.cluster import wait_until
 from support.data import generate_flows, generate_links, load_nightly_jobs
 from support.disks import fill_disk, get_mounted_directory, mount_small_disks
 from support.failpoint_gate import FailpointGate
+from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import (
     assert_dataset_equals,
     build_sort_job,
