@@ -9,3 +9,6 @@ had succeeded. Machines with its parts were down, and the catalog was lost.
 
 **Fix.** The checker expects status 1 with `output_errors`, which it allows, like any other failed call, only while the catalog is lost.
 It still reads such an export back. The faults, seeds and timeouts are unchanged.
+
+**Open.** The tester of the last fixes (a model) judged the checker less strict than before. The status was probably
+[a bug of the final check](exporter-restarts-fail-final-check.md), which needs no outage. Once that is fixed, this change should be reverted.
