@@ -1,8 +1,8 @@
 """One etcd member returns with a disk from a history that a recovery has abandoned."""
 
-import pytest
 from support.cluster import wait_until
 from support.etcd import MEMBER_IDS
+from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
 from test_catalog_recovery import back_up_processes, roll_back_processes
 
@@ -12,7 +12,7 @@ def recover_cluster(cluster):
     return cluster.run_json("cluster", "recover")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a rebuild keeps the generation of an old etcd")
+@mark_open_bug("a rebuild keeps the generation of an old etcd")
 def test_one_disk_of_an_abandoned_generation_loses_no_batch(start_cluster):
     cluster = start_cluster(coordinator_count=3)
     tables = [generate_rows(100, seed) for seed in range(3)]
@@ -35,5 +35,6 @@ def test_one_disk_of_an_abandoned_generation_loses_no_batch(start_cluster):
     roll_back_processes(cluster, abandoned_backup)
     recover_cluster(cluster)
     assert_dataset_equals(cluster, "t", tables)
-    if cluster.run_command("batch", "show", "night", expected_status=None).returncode != 0:
-        pytest.fail("batch night is lost")
+    result = cluster.run_command("batch", "show", "night", expected_status=None)
+    with raise_as_bug():
+        assert result.returncode == 0, result.stderr

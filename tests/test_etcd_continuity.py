@@ -5,6 +5,7 @@ import time
 
 import pytest
 from support.cluster import wait_until
+from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows, wait_for_copies
 from test_catalog_recovery import (
     CONTROL_PLANE,
@@ -89,7 +90,7 @@ def test_a_recorder_that_was_down_for_long_still_witnesses_a_rollback(start_clus
     assert_dataset_equals(cluster, "t", tables)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only every recorder can rule out a rollback of etcd")
+@mark_open_bug("only every recorder can rule out a rollback of etcd")
 def test_a_restart_of_etcd_needs_no_recorder_that_failed_long_before(start_cluster):
     cluster = start_cluster(worker_count=3)
     tables = [generate_rows(100, seed) for seed in range(2)]
@@ -102,7 +103,8 @@ def test_a_restart_of_etcd_needs_no_recorder_that_failed_long_before(start_clust
         cluster.start_process(process_id)
     command = cluster.start_command("dataset", "list")
     command.communicate(timeout=120)
-    assert command.returncode == 0
+    with raise_as_bug():
+        assert command.returncode == 0
     assert_dataset_equals(cluster, "t", tables)
 
 

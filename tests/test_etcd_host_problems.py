@@ -14,6 +14,7 @@ from faults.network import has_network_namespaces
 from support.cluster import read_process_state, wait_until
 from support.disks import fill_disk, get_mounted_directory, mount_small_disks
 from support.etcd import MEMBER_IDS, EtcdHistory, encode_text
+from support.open_bugs import mark_open_bug, raise_as_bug
 from test_member_convergence import FIRST, SECOND, THIRD, check_three_voters, stop_coordinators, store_data
 from test_metadata import copy_member, kill_members, wait_for_decided_states, wait_for_detail
 from test_named_hosts import start_machines  # noqa: F401
@@ -123,9 +124,7 @@ def test_two_members_start_without_one_that_has_an_equal_log_and_cannot_start(cl
         history.check_member(THIRD)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an uncommitted entry looks like one that another log lost"
-)
+@mark_open_bug("an uncommitted entry looks like one that another log lost")
 def test_two_members_start_without_one_that_has_a_longer_log_and_cannot_start(cluster):
     stop_coordinators(cluster)
     history = EtcdHistory(cluster)
@@ -149,7 +148,9 @@ def test_two_members_start_without_one_that_has_a_longer_log_and_cannot_start(cl
     kill_members(cluster, MEMBER_IDS)
     with occupy_port(history, leader_id):
         start_all_members(cluster)
-        assert "up" in wait_for_decided_states(cluster)
+        states = wait_for_decided_states(cluster)
+        with raise_as_bug():
+            assert "up" in states
 
 
 @pytest.mark.skipif(not has_network_namespaces(), reason="network namespaces are not available")

@@ -9,6 +9,7 @@ from support.cluster import TERCET_PROGRAM
 from support.data import build_table
 from support.exports import make_sort_job, read_manifest, store_sort
 from support.failpoint_gate import FailpointGate
+from support.open_bugs import mark_open_bug, raise_as_bug
 from tercet import Client
 
 SCHEMA = {"n": "u64", "site": "string(8)"}
@@ -79,9 +80,10 @@ def test_read_output_adds_no_column_for_a_partition(cluster):
     assert sorted(value for batch in batches for value in batch["n"].to_pylist()) == list(range(100))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replaced directory is emptied after 1 s")
+@mark_open_bug("a replaced directory is emptied after 1 s")
 def test_a_slow_listing_of_a_replaced_partition_is_complete(cluster, tmp_path):
     cluster.run_batch([PARTITIONED_JOB], tmp_path)
     with os.scandir(tmp_path / "sorted/site_value=lyon") as entries:
         cluster.run_batch([PARTITIONED_JOB], tmp_path)
-        assert list(entries)
+        with raise_as_bug():
+            assert list(entries)

@@ -18,6 +18,7 @@ from support.cluster import wait_until
 from support.data import build_table
 from support.exports import MANIFEST_NAME, make_sort_job, read_manifest, store_sort
 from support.failpoint_gate import FailpointGate
+from support.open_bugs import mark_open_bug, raise_as_bug
 
 SCHEMA = {"n": "u64", "site": "u8", "rack": "u8"}
 OLD_FILTER, NEW_FILTER = "site < 2", "site > 0"
@@ -234,18 +235,17 @@ def test_a_reader_that_pauses_after_its_first_partition_gets_an_error(cluster, t
         sum(map(count_file_rows, [first_path, *paths]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reader pauses for longer than the markers exist")
+@mark_open_bug("the reader pauses for longer than the markers exist")
 def test_a_pattern_that_is_expanded_across_the_exchange_matches_every_partition(cluster, tmp_path):
     job = make_sort_job("numbers", key=["n"], partition_by=["site"])
     cluster.run_batch([job | {"where": OLD_FILTER}], tmp_path)
     partitions = list(tmp_path.glob("sorted/*/"))
     cluster.run_batch([job | {"where": NEW_FILTER}], tmp_path)
-    assert sum(count_rows(path) for partition in partitions for path in partition.glob("part-*")) in (0, 50, 75)
+    with raise_as_bug():
+        assert sum(count_rows(path) for partition in partitions for path in partition.glob("part-*")) in (0, 50, 75)
 
 
-NULL_PARTITION_FAILURE = pytest.mark.xfail(
-    strict=True, raises=pa.ArrowInvalid, reason="pyarrow cannot unify partition dictionaries with nulls"
-)
+NULL_PARTITION_FAILURE = mark_open_bug("pyarrow cannot unify partition dictionaries with nulls")
 
 
 @pytest.mark.parametrize(
@@ -255,4 +255,6 @@ def test_pandas_reads_a_partition_with_an_empty_value(cluster, tmp_path, options
     schema, dataset = {"label": "string(8)"}, f"labels_{len(options)}"
     cluster.ingest_table(dataset, build_table(schema, {"label": ["", "a"]}), schema)
     cluster.run_batch([make_sort_job(dataset, key=["label"], partition_by=["label"])], tmp_path)
-    assert sorted(pd.read_parquet(tmp_path / "sorted", **options)["label"]) == ["", "a"]
+    with raise_as_bug(pa.ArrowInvalid):
+        frame = pd.read_parquet(tmp_path / "sorted", **options)
+    assert sorted(frame["label"]) == ["", "a"]

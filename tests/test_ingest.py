@@ -205,16 +205,23 @@ def test_raw_records_export_as_they_were_ingested(cluster, tmp_path):
     assert ingest_stdin(cluster, "raw", b"".join(records)[:-1]).returncode == 2
 
 
-def ingest_within_memory_limit(cluster, dataset, path, *options, limit_bytes=512 << 20):
-    """Return the receipt, and check that the client stayed under 512 MiB."""
+def measure_ingest(cluster, dataset, path, *options):
+    """Return the receipt and the client's peak memory in bytes."""
     # ru_maxrss would include the memory of this process at the fork.
     process = cluster.start_command("ingest", dataset, path, "--threads", 16, "--json", *options)
     peak_bytes = 0
     while os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None:
         peak_bytes = max(peak_bytes, read_peak_memory_bytes(process.pid))
         time.sleep(0.01)
-    assert 0 < peak_bytes < limit_bytes
-    return json.loads(cluster.finish_command(process).stdout)
+    assert peak_bytes > 0
+    return json.loads(cluster.finish_command(process).stdout), peak_bytes
+
+
+def ingest_within_memory_limit(cluster, dataset, path, *options, limit_bytes=512 << 20):
+    """Return the receipt, and check that the client stayed under `limit_bytes`."""
+    receipt, peak_bytes = measure_ingest(cluster, dataset, path, *options)
+    assert peak_bytes < limit_bytes
+    return receipt
 
 
 def test_memory_does_not_follow_the_row_group_size(cluster, tmp_path):

@@ -12,6 +12,7 @@ from support.data import build_table, generate_flows
 from support.etcd import MEMBER_IDS, EtcdHistory, encode_text
 from support.exports import make_sort_job, read_manifest
 from support.failpoint_gate import FailpointGate
+from support.open_bugs import mark_open_bug, raise_as_bug
 from test_retry_charges import CONTRACTION, start_loaded_cluster
 
 from bench.oracle import FLOW_SCHEMA
@@ -69,7 +70,7 @@ def test_unreported_input_is_charged_after_its_worker_dies(start_cluster):
     assert report["retry_bytes"] > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd compacts no raft entry for 30 s after a rejoin")
+@mark_open_bug("etcd compacts no raft entry for 30 s after a rejoin")
 def test_etcds_leader_frees_old_raft_entries_after_a_member_rejoins(start_cluster):
     cluster = start_cluster(1, coordinator_count=3)
     cluster.wait_until_healthy()
@@ -101,7 +102,8 @@ def test_etcds_leader_frees_old_raft_entries_after_a_member_rejoins(start_cluste
         put_values(512)
     metrics = send_requests(1, "GET", "/metrics")
     heap_bytes = float(re.search(r"^go_memstats_heap_alloc_bytes (.+)", metrics, re.MULTILINE)[1])
-    assert heap_bytes < 64 * 2**20
+    with raise_as_bug():
+        assert heap_bytes < 64 * 2**20
 
 
 def test_a_sort_is_repaired_after_an_earlier_sample_round_was_cancelled(start_cluster, tmp_path):

@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from support.disks import mount_small_disks
 from support.failpoint_gate import FailpointGate
+from support.open_bugs import mark_open_bug, raise_as_bug
 
 CAP_BYTES = 32 << 20
 
@@ -264,7 +265,7 @@ def run_dominant_limit_per_value_on_small_disks(cluster, output_directory):
     return run_dominant_limit_per_value(cluster, output_directory, empty_job_count=6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan sends most of a round to few tasks")
+@mark_open_bug("the plan sends most of a round to few tasks")
 @pytest.mark.parametrize(
     ("run_job", "worker_count"),
     [
@@ -278,13 +279,12 @@ def run_dominant_limit_per_value_on_small_disks(cluster, output_directory):
     ],
 )
 def test_documented_exception(start_cluster, tmp_path, run_job, worker_count):
-    try:
-        cluster = start_cluster(worker_count=worker_count, memory="32MiB")
-        details = run_job(cluster, tmp_path / "output")
-        cluster.check_peak_memory(CAP_BYTES)
-    except AssertionError as error:
-        pytest.fail(f"only the load bound is expected to fail: {error}")
-    check_load_bound(details, worker_count)
+    cluster = start_cluster(worker_count=worker_count, memory="32MiB")
+    details = run_job(cluster, tmp_path / "output")
+    cluster.check_peak_memory(CAP_BYTES)
+    assert details["busiest_worker_bytes"] > 0
+    with raise_as_bug():
+        check_load_bound(details, worker_count)
 
 
 def test_jobs_that_share_small_disks_plan_no_third_shuffle(start_cluster):

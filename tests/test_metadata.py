@@ -11,6 +11,7 @@ from support.cluster import Cluster, read_process_state, wait_until
 from support.data import generate_links
 from support.etcd import MEMBER_IDS, EtcdHistory, encode_text
 from support.failpoint_gate import FailpointGate
+from support.open_bugs import mark_open_bug, raise_as_bug
 
 from bench.oracle import EDGE_SCHEMA
 
@@ -264,12 +265,14 @@ def test_a_member_that_outlived_both_others_is_forced_to_serve_with_one_of_them(
     ingest_batch(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an intact disk cannot be told from an old one")
+@mark_open_bug("an intact disk cannot be told from an old one")
 def test_a_survivor_serves_with_one_intact_member(cluster):
     kill_members(cluster, [SECOND, THIRD])
     wait_for_detail(cluster, [FIRST], "no quorum")
     start_members(cluster, [SECOND])
-    assert "up" in wait_for_decided_states(cluster)
+    states = wait_for_decided_states(cluster)
+    with raise_as_bug():
+        assert "up" in states
 
 
 def test_a_paused_survivor_and_an_empty_member_wait_for_the_third(cluster, history):

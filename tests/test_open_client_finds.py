@@ -12,6 +12,7 @@ import pytest
 from support.cluster import TERCET_PROGRAM, is_sanitized_build, wait_until
 from support.listing_proxy import run_listing_proxy
 from support.minio import Minio, set_aws_environment
+from support.open_bugs import mark_open_bug, raise_as_bug
 from tercet import Client, TercetError
 
 from bench.minio import BUCKET
@@ -61,7 +62,7 @@ def try_ingest_column(client, ingest, dataset, source, column, **options):
     return [row[column] for row in report["result"]["rows"]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no response shows that the table has a log")
+@mark_open_bug("no response shows that the table has a log")
 def test_an_inaccessible_delta_log_admits_no_removed_file(client, minio, monkeypatch):
     url = f"s3://{BUCKET}/table"
     minio.write_object(f"{url}/site=a/removed.json", b'{"number": 1}\n')
@@ -77,11 +78,12 @@ def test_an_inaccessible_delta_log_admits_no_removed_file(client, minio, monkeyp
         monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
         # Unlike the cluster's commands, the client inherits the current environment, which has the endpoint.
         numbers = try_ingest_column(client, client.ingest_files, "delta", f"{url}/site=a", "number")
-    assert numbers in (None, [2])
+    with raise_as_bug():
+        assert numbers in (None, [2])
 
 
 @pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer adds memory")
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="overlapping merges each exceed a task's 22 MiB")
+@mark_open_bug("overlapping merges each exceed a task's 22 MiB", is_strict=False)
 def test_merges_in_a_bucket_keep_the_client_under_512_mib(minio, start_cluster):
     cluster = start_cluster(memory="512MiB")  # Its environment has the endpoint of `minio`.
     generator = np.random.default_rng(1)
@@ -96,7 +98,8 @@ def test_merges_in_a_bucket_keep_the_client_under_512_mib(minio, start_cluster):
         process = cluster.start_command("sort", "events", *options)
         peak_kibibytes = measure_peak_kibibytes(process)
         cluster.finish_command(process)
-    assert peak_kibibytes < 512 << 10
+    with raise_as_bug():
+        assert peak_kibibytes < 512 << 10
 
 
 def test_an_empty_response_does_not_end_the_listing_of_an_ingest(client, minio, monkeypatch):

@@ -3,17 +3,13 @@
 import shutil
 import subprocess
 
-import pytest
 from support.cluster import TERCET_PROGRAM, wait_until
 from support.links import ingest_links
+from support.open_bugs import mark_open_bug, raise_as_bug
 from support.roles import create_role_client
 from support.storage import build_sort_job, generate_rows, ingest_rows
 
 NEXT_PROGRAM = TERCET_PROGRAM.parents[1] / "next/bin/tercet"
-
-
-def mark_open_bug(reason, is_strict=True):
-    return pytest.mark.xfail(strict=is_strict, raises=AssertionError, reason=reason)
 
 
 def copy_directory(source_directory, target_directory):
@@ -46,7 +42,9 @@ def test_disks_from_after_a_backup_do_not_replace_the_restored_history(start_clu
     cluster.run_command("cluster", "up", "--disks", 3, expected_status=None)
     if cluster.run_command("cluster", "recover", expected_status=None).returncode != 0:
         cluster.run_command("cluster", "recover", "--force")
-    assert [dataset["record_count"] for dataset in cluster.run_json("dataset", "list")["datasets"]] == [300]
+    datasets = cluster.run_json("dataset", "list")["datasets"]
+    with raise_as_bug():
+        assert [dataset["record_count"] for dataset in datasets] == [300]
 
 
 @mark_open_bug("a restore undoes later revocations without a message")
@@ -61,7 +59,8 @@ def test_restore_refuses_or_names_a_token_that_was_revoked_after_the_backup(star
     restore_directory(backup_directory, cluster.cluster_directory)
     start_message = cluster.run_command("cluster", "up").stderr
     exit_status = client.run_command("dataset", "list", expected_status=None).returncode
-    assert exit_status == 1 or client.token_name in start_message
+    with raise_as_bug():
+        assert exit_status == 1 or client.token_name in start_message
 
 
 @mark_open_bug("a queued net sort reads the snapshot before the preceding change", is_strict=False)
@@ -74,7 +73,8 @@ def test_expiry_of_a_link_log_succeeds_beside_a_deletion(start_cluster):
             "dataset", "expire", "links", "--before", f"1970-01-{day:02}", expected_status=None
         )
         cluster.finish_command(deletion)
-        assert expiry.returncode == 0, expiry.stderr
+        with raise_as_bug():
+            assert expiry.returncode == 0, expiry.stderr
 
 
 @mark_open_bug("an old client takes an undecodable response for a failed worker")
@@ -87,7 +87,8 @@ def test_export_by_an_old_client_succeeds_or_names_the_version(start_cluster):
     cluster.program = TERCET_PROGRAM
     manifest_path = cluster.write_json({"jobs": [build_sort_job("t")]})
     result = cluster.run_command("run", manifest_path, "--output", cluster.create_path(), expected_status=None)
-    assert result.returncode == 0 or "version" in result.stdout + result.stderr, result.stdout
+    with raise_as_bug():
+        assert result.returncode == 0 or "version" in result.stdout + result.stderr, result.stdout
 
 
 @mark_open_bug("a client's message raises the leader's feature version")
@@ -114,4 +115,6 @@ def test_follower_does_not_finalize_a_restored_cluster(start_cluster):
     restore_directory(backup_directory, cluster.cluster_directory)
     cluster.run_command("cluster", "up")
     deliver_file(2)
-    assert cluster.get_status()["is_finalized"] is False
+    status = cluster.get_status()
+    with raise_as_bug():
+        assert status["is_finalized"] is False

@@ -12,6 +12,7 @@ from support.data import generate_flows, generate_links
 from support.disks import fill_disk, mount_small_disks
 from support.failpoint_gate import FailpointGate
 from support.http_api import send_request
+from support.open_bugs import mark_open_bug, raise_as_bug
 
 from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
 
@@ -190,8 +191,9 @@ def test_many_workers_retry_nothing_without_a_fault(start_cluster, request, exte
     (report,) = cluster.run_batch([SORT])["jobs"]
     if not extends_timeout and "attempts_lost" in (cluster.cluster_directory / "logs/coordinator-0.log").read_text():
         reason = "an overloaded host delays heartbeats, which looks like a pause"
-        request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
-    assert sum(entry["retry_count"] for entry in report["round_details"]) == 0
+        request.applymarker(mark_open_bug(reason, is_strict=False))
+    with raise_as_bug():
+        assert sum(entry["retry_count"] for entry in report["round_details"]) == 0
 
 
 def test_a_retry_is_charged_if_the_leader_dies_before_its_next_checkpoint(start_cluster):

@@ -11,6 +11,7 @@ import pytest
 from support.cluster import is_sanitized_build, wait_until
 from support.data import build_table
 from support.http_api import get_http_address, get_token, read_metrics, send_request
+from support.open_bugs import mark_open_bug, raise_as_bug
 
 pytestmark = pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build has no memory cap")
 
@@ -152,9 +153,7 @@ def test_ranks_run_under_the_cap_that_the_refusals_name(start_cluster, job_count
     assert [job["result"]["ranks"] == expected for job in json.loads(result.stdout)["jobs"]] == [True] * job_count
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the leader cannot estimate a manifest that it cannot parse"
-)
+@mark_open_bug("the leader cannot estimate a manifest that it cannot parse")
 def test_ranks_run_under_the_cap_that_the_first_refusal_names(start_cluster):
     cluster = start_cluster(2, "256MiB", options=["--coordinator-memory", "32MiB"])
     schema = {"key": "u64"}
@@ -163,7 +162,8 @@ def test_ranks_run_under_the_cap_that_the_first_refusal_names(start_cluster):
     manifest_path = cluster.write_json({"jobs": [job | {"name": f"job-{index}"} for index in range(100)]})
     restart_with_cap(cluster, parse_required_cap(cluster.run_command("run", manifest_path, expected_status=1).stderr))
     result = cluster.run_command("run", manifest_path, expected_status=None)
-    assert result.returncode == 0, result.stderr
+    with raise_as_bug():
+        assert result.returncode == 0, result.stderr
 
 
 def test_a_long_poll_does_not_keep_the_memory_of_a_large_body(start_cluster):

@@ -28,10 +28,10 @@ def mark_open_bug(reason, is_strict=True):
 
 
 @contextlib.contextmanager
-def raise_as_bug():
+def raise_as_bug(error_type=AssertionError):
     try:
         yield
-    except AssertionError as error:
+    except error_type as error:
         raise BugError(str(error)) from error
 
 
