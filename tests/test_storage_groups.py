@@ -180,6 +180,7 @@ def test_index_on_the_workers_remembers_ingests_through_damage_and_recovery(star
     error = ingest_rows(cluster, "t", tables[1], "--batch-id", 1, expected_status=2)["error"]
     assert "beyond the retention limits" in error["message"]
     assert not ingest_rows(cluster, "t", tables[2], "--batch-id", 1)["duplicate"]
+    assert_dataset_equals(cluster, "t", [*tables.values(), tables[2]])
     cluster.run_command("dataset", "drop", "t")  # The shards hold the file registry until then.
     wait_until(lambda: not list_shard_files("*"), "the shards are deleted")
 
