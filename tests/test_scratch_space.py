@@ -1,9 +1,12 @@
 """Accepted jobs stay within the free disk space, and retries on a full disk do not use up the round budget."""
 
+import itertools
+
 import numpy as np
 import pytest
 from support.cluster import wait_until
-from support.disks import fill_disk, limit_free_space, mount_small_disks
+from support.commands import ingest_random_values, read_log, try_job
+from support.disks import fill_disk, limit_free_space, mount_small_disks, start_on_small_disks
 from support.storage import build_sort_job, generate_rows, ingest_rows, read_parts
 
 TABLE = generate_rows(1_000_000, seed=2)
@@ -79,3 +82,29 @@ def test_filtered_percentiles_are_checked_after_their_sample(cluster, free_bytes
         assert "of disk" in large["error"]
     else:
         assert int(large["result"]["values"][0]) == int(VALUES.max())
+
+
+@pytest.mark.parametrize("has_added_disk", [False, True], ids=["equal_disks", "added_disk"])
+@pytest.mark.parametrize(
+    "fields",
+    [{"kind": "sort", "key": ["value"]}, {"kind": "totals", "group_by": ["value"], "order_by": "count", "limit": 1}],
+    ids=["sort", "totals"],
+)
+def test_an_accepted_shuffle_fits_on_several_disks(start_cluster, tmp_path, fields, has_added_disk):
+    disk_bytes = (72 if has_added_disk else 18) << 20
+    cluster = start_on_small_disks(start_cluster, 2, 8 * disk_bytes, disk_count=8, memory="32MiB", thread_count=2)
+    for seed in range(16):
+        ingest_random_values(cluster, "t", 500_000, seed=seed)
+    cluster.wait_until_healthy()
+
+    def try_fill_disks():  # The first disk alone is too small, and so is an equal share of each.
+        for worker_id, index in itertools.product(cluster.list_process_ids("worker"), range(8)):
+            fill_disk(cluster, worker_id, (5 if index else 40) << 20, f"disk-{index}")
+        return all(worker["free_disk_bytes"] < 80 << 20 for worker in cluster.run_json("storage", "status")["workers"])
+
+    if has_added_disk:
+        cluster.run_command("dataset", "compact", "t")
+        wait_until(try_fill_disks, "the workers report their free space")
+    report = try_job(cluster, fields | {"dataset": "t"}, "--output", tmp_path / "output", stall_timeout_seconds=10)
+    assert report["state"] == "succeeded", report["error"]
+    assert not any("No space left" in read_log(cluster, name) for name in ("coordinator-0", "worker-0", "worker-1"))

@@ -106,31 +106,35 @@ RunFileWriter::RunFileWriter(MemoryBudget& budget, OutputResources& resources, s
               std::bind_front(&RunFileWriter::write_bytes, this)),
       entries_(budget, options.max_entry_count) {}
 
-// Each write has about one stripe for each disk.
-void RunFileWriter::create_files() {
-  if (striped_file_) return;
-  const std::vector<Path> directories =
-      resources_.choose_directories(std::max<size_t>(options_.write_bytes / kMinStripeBytes, 1));
-  StripedFile striped_file;
-  if (directories.size() > 1) {
-    striped_file.stripe_bytes =
-        divide_rounding_up(options_.write_bytes, directories.size() * kDirectIoAlignment) * kDirectIoAlignment;
-    options_.uses_spare_file = false;
+// A file can take most of the free space, so it uses all disks, however small its writes. A large write has about one
+// stripe for each disk.
+void RunFileWriter::create_files(uint64_t size) {
+  if (!striped_file_) {
+    directories_ = resources_.choose_directories(SIZE_MAX);
+    striped_file_ = std::make_shared<StripedFile>();
+    if (directories_.size() > 1) {
+      const uint64_t block_count = divide_rounding_up(options_.write_bytes, directories_.size() * kDirectIoAlignment);
+      striped_file_->stripe_bytes = std::max<uint64_t>(block_count * kDirectIoAlignment, kMinStripeBytes);
+      options_.uses_spare_file = false;
+    }
   }
-  files_.clear();
-  for (const Path& directory : directories) {
-    const Path path = directory / file_name_;
-    striped_file.files.push_back(options_.uses_spare_file ? resources_.spare_file.create_file(path)
-                                                          : std::make_shared<ScratchFile>(path));
-    const File& file = *files_.emplace_back(striped_file.files.back()->create_file());
+  const size_t file_count =
+      std::clamp<uint64_t>(divide_rounding_up(size, striped_file_->stripe_bytes), 1, directories_.size());
+  while (files_.size() < file_count) {
+    // A directory can occur several times.
+    const Path path =
+        directories_[files_.size()] / (files_.empty() ? file_name_ : format_text("{}.{}", file_name_, files_.size()));
+    auto scratch_file =
+        options_.uses_spare_file ? resources_.spare_file.create_file(path) : std::make_shared<ScratchFile>(path);
+    const File& file = *files_.emplace_back(scratch_file->create_file());
+    striped_file_->files.push_back(std::move(scratch_file));
     disable_read_ahead(file);
     if (options_.is_direct) set_direct_io(file, true);
   }
-  striped_file_ = std::make_shared<const StripedFile>(std::move(striped_file));
 }
 
 void RunFileWriter::write_bytes(uint64_t offset, ByteSpan bytes) {
-  create_files();
+  create_files(offset + bytes.size());
   if (options_.is_direct && (reinterpret_cast<uintptr_t>(bytes.data()) | bytes.size()) % kDirectIoAlignment != 0) {
     for (const std::shared_ptr<File>& file : files_) set_direct_io(*file, false);
   }
@@ -161,7 +165,7 @@ void RunFileWriter::finish_run() {
     std::ranges::copy(view_bytes(page), buffer_.start_append());
     buffer_.finish_append(page.size_bytes());
   }
-  create_files();
+  create_files(0);
   runs_.emplace_back(striped_file_, std::move(pages), options_.is_direct).cache_index(resources_.index_budget, entries);
 }
 

@@ -90,13 +90,15 @@ class RunFileWriter {
   std::vector<StoredRun> finish_file();
 
  private:
-  void create_files();
+  // Creates the files that hold the first `size` bytes, and at least one.
+  void create_files(uint64_t size);
   void write_bytes(uint64_t offset, ByteSpan bytes);
 
   OutputResources& resources_;
   std::string file_name_;
   RunFileOptions options_;
-  std::shared_ptr<const StripedFile> striped_file_;
+  std::vector<Path> directories_;
+  std::shared_ptr<StripedFile> striped_file_;  // It gains files until finish_file.
   std::vector<std::shared_ptr<File>> files_;
   WriteBuffer buffer_;
   Array<RunIndexEntry> entries_;  // Of the open run.

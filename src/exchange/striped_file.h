@@ -5,7 +5,8 @@
 
 namespace tercet {
 
-// A scratch file whose consecutive *stripes* take turns among the files of several disks.
+// A scratch file whose consecutive *stripes* take turns among the files of several disks. One with fewer
+// stripes than disks has a file for each stripe.
 struct StripedFile {
   // With one file, there is one stripe.
   static constexpr uint64_t kUnstripedBytes = UINT64_MAX / 2;

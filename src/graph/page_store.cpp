@@ -10,7 +10,7 @@ PageStore::PageStore(const GraphContext& context, size_t page_word_count, size_t
       free_pages_(context.budget, kMaxFreePageCount) {}
 
 uint64_t PageStore::write_page(const Word* page) {
-  if (free_page_count_ == 0 && page_count_ == memory_page_count_) file_ = SpillFile(context_.create_spill_file());
+  if (free_page_count_ == 0 && page_count_ == memory_page_count_) file_ = SpillFile(context_.create_spill_file);
   const uint64_t page_index = free_page_count_ > 0 ? free_pages_[--free_page_count_] : page_count_++;
   if (page_index < memory_page_count_) {
     std::copy_n(page, page_word_count_, &memory_pages_[page_index * page_word_count_]);

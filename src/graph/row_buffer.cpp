@@ -10,7 +10,7 @@ RowFile::RowFile(const GraphContext& context)
               [this](RowBuffer&) { write_page(); }) {}
 
 void RowFile::write_page() {
-  if (page_count_ == 0) file_ = SpillFile(context_.create_spill_file());
+  if (page_count_ == 0) file_ = SpillFile(context_.create_spill_file);
   const ByteSpan page = view_bytes(std::span(buffer_.get_words(0), get_page_word_count()));
   file_.write_at(page_count_++ * page.size(), page);
   context_.record_spilled_bytes(page.size());

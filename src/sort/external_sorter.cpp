@@ -144,7 +144,7 @@ class ExternalSorter::State {
 
   void spill_rows() {
     if (runs_.empty()) {
-      spill_file_ = SpillFile(options_.create_spill_file());
+      spill_file_ = SpillFile(options_.create_spill_file);
       io_reservation_ = {};
       if (io_buffer_.size() == 0) io_buffer_ = Array<uint8_t>(budget_, kIoBufferBytes);
     }

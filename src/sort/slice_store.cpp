@@ -42,7 +42,7 @@ void SliceStore::add_slice(size_t range, ByteSpan slice, uint32_t source) {
     return;
   }
   if (spill_size_ == 0) {
-    spill_file_ = SpillFile(create_spill_file_());
+    spill_file_ = SpillFile(create_spill_file_);
     spill_buffer_.reserve(kSpillBufferBytes);
   }
   for (const ByteSpan piece : pieces) append_spilled_bytes(piece);

@@ -155,3 +155,11 @@ def hide_data_directory(cluster, process_id, subdirectory=""):
         yield
     finally:
         hidden_directory.rename(directory)
+
+
+def start_on_small_disks(start_cluster, worker_count, worker_bytes, disk_count=1, **keywords):
+    """Return a cluster in which the `disk_count` disks of each worker have `worker_bytes` together."""
+    cluster = start_cluster(worker_count, options=["--disks", disk_count] * (disk_count > 1), **keywords)
+    names = [f"disk-{index}" for index in range(disk_count)] if disk_count > 1 else [""]
+    mount_small_disks(cluster, cluster.list_process_ids("worker"), str(worker_bytes // disk_count), names)
+    return cluster

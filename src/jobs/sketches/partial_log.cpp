@@ -11,7 +11,7 @@ void PartialLog::append_partial(JobIndex job, List& list, ByteSpan partial) {
   check_invariant(partial.size() <= kMaxPartialBytes, "a partial has {} bytes", partial.size());
   const size_t size = sizeof(List) + partial.size();
   if (buffered_size_ + size > buffer_.size()) {
-    if (!file_) file_ = SpillFile(context_.create_spill_file());
+    if (!file_) file_ = SpillFile([&context = context_] { return context.create_spill_file(); });
     file_->write_at(spilled_size_, {buffer_.data(), buffered_size_});
     context_.record_spilled_bytes(job, buffered_size_);
     spilled_size_ += std::exchange(buffered_size_, 0);

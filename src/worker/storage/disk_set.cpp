@@ -14,6 +14,8 @@
 namespace tercet {
 namespace {
 
+// A striped file can take at least this share of the free space of all disks.
+constexpr double kMinStripedShare = 0.8;
 constexpr Duration kProbeInterval = 2s;
 constexpr std::chrono::seconds kProbeTimeout = 30s;
 // At its start, a worker waits for a disk for this time, plus a multiple of the time in which half of them opened.
@@ -293,12 +295,23 @@ std::shared_ptr<Disk> DiskSet::choose_disk(DiskUse use, uint64_t size) {
 
 std::vector<Path> DiskSet::choose_stripe_directories(size_t max_count) {
   if (max_count == 1) return {choose_scratch_directory()};
-  auto disks = list_writable_disks();
-  std::ranges::sort(disks, std::greater(), [](const auto& entry) { return entry.second.free_bytes; });
-  const auto get_capacity = [&](size_t count) { return count * disks[count - 1].second.free_bytes; };
-  disks.resize(std::ranges::max(std::views::iota(size_t{1}, disks.size() + 1), {}, get_capacity));
-  std::vector<Path> directories(std::from_range,
-                                disks | std::views::keys | std::views::transform(&Disk::scratch_directory));
+  const auto disks = list_writable_disks();
+  double total_bytes = 0;
+  for (const DiskSpace& space : disks | std::views::values) total_bytes += static_cast<double>(space.free_bytes);
+  std::vector<double> entry_counts(disks.size());
+  const auto get_next_share = [&](size_t index) {
+    return static_cast<double>(disks[index].second.free_bytes) / (entry_counts[index] + 1);
+  };
+  // The D'Hondt method. With m entries on n disks, the largest file takes at least m / (m + n) of the free space.
+  std::vector<Path> directories;
+  for (double max_file_bytes = -1;;) {
+    const size_t index = std::ranges::max(std::views::iota(size_t{0}, disks.size()), {}, get_next_share);
+    const double file_bytes = get_next_share(index) * static_cast<double>(directories.size() + 1);
+    if (file_bytes <= max_file_bytes && max_file_bytes >= kMinStripedShare * total_bytes) break;
+    max_file_bytes = file_bytes;
+    ++entry_counts[index];
+    directories.push_back(disks[index].first->scratch_directory);
+  }
   std::ranges::rotate(directories, directories.begin() + generate_random_bits() % directories.size());
   directories.resize(std::min(directories.size(), max_count));
   return directories;

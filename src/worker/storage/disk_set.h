@@ -40,8 +40,8 @@ class DiskSet {
   // Returns one of those disks, so that each gets bytes in proportion to its free space.
   std::shared_ptr<Disk> choose_disk(DiskUse use, uint64_t size = 1);
   Path choose_scratch_directory() { return choose_disk(DiskUse::kScratch)->scratch_directory; }
-  // Returns the scratch directories over which to stripe a file. Each gets an equal share, so they are those of the
-  // emptiest disks that together allow the largest file.
+  // Returns the scratch directories over which to stripe a file. Each entry gets an equal share, so a disk with more
+  // free space than the others occurs more often.
   std::vector<Path> choose_stripe_directories(size_t max_count);
   // Returns the space of the disks that accept writes as that of one file system, and an ID of their file systems.
   std::pair<DiskSpace, uint64_t> measure_total_space() const;

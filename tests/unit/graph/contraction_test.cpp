@@ -1,5 +1,6 @@
 #include "graph/contraction.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -150,7 +151,7 @@ TEST(ContractionTest, RangesSpillAPathAFewTimesAndReuseTheirPages) {
   const Rows rows = convert_to_rows(context, generate_links(0, kDeviceCount, random));
   const File spill_file = context.create_spill_file();
   context.create_spill_file = [&] {
-    return File::create_file(format_text("/proc/self/fd/{}", spill_file.get_descriptor()));
+    return File(format_text("/proc/self/fd/{}", spill_file.get_descriptor()), O_RDWR);
   };
   uint64_t spilled_bytes = 0;
   context.record_spilled_bytes = [&](uint64_t size) { spilled_bytes += size; };
