@@ -7,14 +7,14 @@ of those disks fails with `resource_exhausted`. 0.4.0 stays at 90% and stores it
 
 **Cause.** This is the stated cost of [the fix for four racks](long-rack-outage-stops-ingest.md): with five, all substitutes fit below 95%.
 
-**Fix.** While all members of a rack are down, substitutes keep the headroom of 10% for 24 hours, as they already did with three racks. Other outages
-are long after 12 grace periods, as before.
+**Fix.** While all members of a rack are down, substitutes keep the headroom, however long that lasts. Other outages are long after 12 grace periods, as before.
 
-**Rejected.** Keeping the headroom for the whole outage: a destroyed rack would leave [two copies without a time limit](two-copies-without-time-limit.md).
+**Failed attempt.** A wait of 24 hours only postponed the broken promise: afterwards, ingests had 3% of the disks instead of 8%.
 
-**Cost.** On disks that repair would fill beyond 90%, some groups have two copies for 24 hours instead of 2. A rack of one worker counts too.
+**Not built.** Deleting substitutes when an ingest needs their space would keep both properties, but an ingest would have to wait for the deletion.
 
-**Tests.** `test_space_priorities.py`: `ingest_works_through_a_long_outage_of_one_of_five_racks`. `repair_planner_test.cpp`:
-`ALongOutageTakesTheHeadroomOnlyIfAllSubstitutesFit`, `ALongOutageOfPartOfARackTakesTheHeadroomAfterTwelveGracePeriods`.
+**Cost.** If repair would fill the other racks beyond 90%, or 75% with three racks, some groups of a destroyed rack have
+[two copies](two-copies-without-time-limit.md) until it is decommissioned, as in 0.4.0. They count as under-replicated. A rack of one worker counts too.
 
-**Open** after 24 hours: ingests then have as little as 3% of the disks instead of 8%.
+**Tests.** `test_space_priorities.py`: `ingest_works_through_a_long_outage_of_one_of_five_racks`. `repair_planner_test.cpp`: `NoOutageOfARackTakesTheHeadroom`,
+which simulates 30 days, and `ALongOutageOfPartOfARackTakesTheHeadroomAfterTwelveGracePeriods`.

@@ -15,7 +15,7 @@ at 90%, as in 0.4.0. The planner sums the waiting groups once a second.
 **Rejected.** Only the floor of 5%: ingests would have 3% of the disks instead of 8%, and many groups would still have two copies. Deleting
 substitutes when ingests need their space: that removes acknowledged copies, and one large ingest is faster than the deletion.
 
-Later, [every outage of a whole rack](five-rack-outage-refuses-ingest.md) got the wait of 24 hours.
+Later, [every outage of a whole rack](five-rack-outage-refuses-ingest.md) was excluded from this.
 
 **Cost.** If the whole repair ends between 90% and 95%, ingests have that much less space than in 0.4.0. If it needs more, the remaining groups keep
 two copies until the worker returns or is decommissioned, or space is added. The sum is over the cluster, so with uneven racks a repair can start
@@ -24,5 +24,4 @@ and stop at the 5%.
 **Tests.** `test_space_priorities.py`: `ingest_works_through_a_long_outage_of_one_of_four_racks`. `repair_planner_test.cpp`:
 `ALongOutageTakesTheHeadroomOnlyIfAllSubstitutesFit`, which replaces a test that required the disks to fill.
 
-**Open.** In one run of the suite under load, one disk had 728 KiB of 64 MiB free, and the ingest failed. The leader had logged no deferred copy.
-The cause is unknown, and the test is an expected failure that is not strict.
+The cluster test later failed once for [another cause](merge-fills-disks-in-rack-outage.md).

@@ -10,6 +10,6 @@ groups were never copied again, and two later losses lost records.
 
 **Cost.** After that time, repair can take half of the space of ingests and jobs, until the worker returns or space is added.
 
-**Not covered.** The third copy of a stored output still waits for the space that running sorts need.
+**Not covered.** The [outage of a whole rack](five-rack-outage-refuses-ingest.md), through which ingest is promised. The third copy of a stored output still waits for the space that running sorts need.
 
 **Tests.** `test_absent_disks.py`: `substitute_copies_take_the_headroom_after_a_long_outage`. `repair_planner_test.cpp`: `ALongOutageTakesTheHeadroomOnlyIfAllSubstitutesFit`.

@@ -10,7 +10,6 @@ from support.cluster import wait_until
 from support.data import generate_flows, generate_links, load_nightly_jobs
 from support.disks import fill_disk, get_mounted_directory, mount_small_disks
 from support.failpoint_gate import FailpointGate
-from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import (
     assert_dataset_equals,
     build_sort_job,
@@ -245,7 +244,6 @@ def test_a_full_disk_keeps_its_quarantine_while_a_segment_has_no_copy_that_is_up
     assert_dataset_equals(cluster, "t", tables)
 
 
-@mark_open_bug("one disk sometimes fills beyond the headroom", is_strict=False)
 def test_ingest_works_through_a_long_outage_of_one_of_four_racks(start_cluster):
     cluster = start_cluster(4, "64MiB", options=["--racks", 4])
     worker_ids = cluster.list_process_ids("worker")
@@ -259,9 +257,7 @@ def test_ingest_works_through_a_long_outage_of_one_of_four_racks(start_cluster):
     with contextlib.suppress(TimeoutError):  # The outage is long after 12 s.
         wait_until(lambda: measure_used_share(cluster, worker_ids[:3]) > 0.96, "the disks fill", timeout_seconds=25)
     # 3.6% of each disk, which does not fit between half of the headroom and the reserve.
-    receipt = ingest_rows(cluster, "new", generate_rows(300_000, seed=0), expected_status=None)
-    with raise_as_bug():
-        assert "error" not in receipt, receipt
+    ingest_rows(cluster, "new", generate_rows(300_000, seed=0))
     assert cluster.run_json("dataset", "describe", "new")["record_count"] == 300_000
 
 

@@ -42,10 +42,11 @@ struct StorageService::State {
         sync(catalog, replicas, dispatcher, activity, disk_space, store, membership, rpc_server),
         index(catalog, replicas, placement, uploads, config.credentials),
         runner(catalog),
-        operations({catalog, replicas, placement, uploads, dispatcher,
+        operations({catalog, replicas, placement, uploads, dispatcher, disk_space,
                     [this](const std::string& dataset) { return collector.get_max_held_sequence(dataset); }},
                    runner, index),
-        ingest({catalog, replicas, placement, uploads, dispatcher}, index, runner, operations, activity, http_server),
+        ingest({catalog, replicas, placement, uploads, dispatcher, disk_space}, index, runner, operations, activity,
+               http_server),
         outputs(catalog, replicas, placement, uploads),
         files(catalog, replicas, config.credentials),
         tables(config, catalog, replicas, placement, uploads, files, store.get_epoch(), rpc_server),
@@ -140,7 +141,7 @@ void StorageService::State::run_scheduling_loop(const std::stop_token& stop_toke
         dispatcher.retry_failed_verifications();
         registry.remove_unconfigured_workers();
         runner.discard_old_results();
-        operations.start_compactions(disk_space);
+        operations.start_compactions();
       }
     }
     sync.answer_waiting_calls();

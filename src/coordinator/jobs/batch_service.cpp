@@ -328,7 +328,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
     submission.revisions = std::move(request.repaired_submission->revisions);
   } else {
     const OutputDestination output{.is_stored = !request.is_streaming,
-                                   .may_use_reserve = request.may_use_reserve,
+                                   .rewrite_purpose = request.rewrite_purpose,
                                    .export_file_system_id = request.export_file_system_id,
                                    .has_parts = std::ranges::any_of(manifest.jobs, &JobSpec::has_parts)};
     ClusterProfile cluster = measure_cluster_profile(services_, output);
@@ -355,7 +355,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
   auto run = std::make_shared<BatchRun>(services_, std::move(submission));
   check_capacity(run->get_summary());
   memory = {};  // The run reserves its own.
-  if (request.may_use_reserve) {
+  if (request.rewrite_purpose) {
     for (const JobSpec& job : manifest.jobs)
       storage.permit_reserve_use(get_output_id(run->get_table().get_submission(), job.index), run);
   }
@@ -553,10 +553,10 @@ void BatchService::expire_batches() {
   }
 }
 
-std::string BatchService::run_job(const std::string& batch_id, const Json& manifest,
+std::string BatchService::run_job(const std::string& batch_id, const Json& manifest, RewritePurpose purpose,
                                   const std::stop_token& stop_token) {
   const auto run =
-      submit_batch({.id = batch_id, .request_id = batch_id, .manifest = manifest, .may_use_reserve = true}).batch;
+      submit_batch({.id = batch_id, .request_id = batch_id, .manifest = manifest, .rewrite_purpose = purpose}).batch;
   while (run->get_summary().end_unix_ms == 0) {
     if (stop_token.stop_requested()) {
       run->cancel_jobs(std::nullopt);

@@ -28,8 +28,8 @@ struct BatchRequest {
   std::optional<BatchSubmission> repaired_submission;  // With `repair` set.
   std::optional<int64_t> repaired_submit_unix_ms;      // See BatchSubmission.
   uint64_t export_file_system_id = 0;                  // See read_file_system_id.
-  bool may_use_reserve = false;  // Its stored output replaces records, and so frees more space than it takes.
-  std::optional<PreviousExports> previous_exports;  // Set by a client that can compose incremental exports.
+  std::optional<RewritePurpose> rewrite_purpose;       // Set if its stored output replaces records.
+  std::optional<PreviousExports> previous_exports;     // Set by a client that can compose incremental exports.
 };
 
 using SnapshotHolds = std::vector<std::pair<std::string, std::shared_ptr<const uint64_t>>>;  // With dataset names.
@@ -58,7 +58,8 @@ class BatchService final : public JobGateway {
   // Forgets an ended query. The next expire_batches deletes its stored output.
   void discard_query(const std::string& id);
 
-  std::string run_job(const std::string& batch_id, const Json& manifest, const std::stop_token& stop_token) override;
+  std::string run_job(const std::string& batch_id, const Json& manifest, RewritePurpose purpose,
+                      const std::stop_token& stop_token) override;
   void delete_batch(const std::string& id, std::optional<int64_t> submit_unix_ms) override;
   bool has_irreplaceable_attempts(WorkerId worker) override {
     return services_.scheduler.has_irreplaceable_attempts(worker);

@@ -15,6 +15,10 @@ constexpr uint64_t kMinHeadroomDivisor = 10;
 constexpr uint64_t kHeadroomDivisor = 4;
 // New summaries leave this fraction more than kept ones, so that they do not cause their own deletion.
 constexpr uint64_t kSummaryMarginDivisor = 20;
+// A requested rewrite may take this fraction of the free space, however little that is.
+constexpr uint64_t kRequestedRewriteDivisor = 4;
+// The reports include a new file before its reservation ends, so a rewrite can count twice against the headroom.
+constexpr uint64_t kBackgroundRewriteDivisor = 2;
 
 }  // namespace
 
@@ -23,6 +27,10 @@ void DiskSpaceLedger::set_reports(std::span<const DiskReport> reports, Clock::ti
   for (; !ended_copies_.empty() && now - ended_copies_.front().end_time >= kReportDelay; ended_copies_.pop_front()) {
     accounts_[ended_copies_.front().worker].copy_bytes -= ended_copies_.front().size;
   }
+  for (; !recent_writes_.empty() && now - recent_writes_.front().end_time >= kReportDelay; recent_writes_.pop_front()) {
+    accounts_[recent_writes_.front().worker].recent_bytes -= recent_writes_.front().size;
+  }
+  report_time_ = now;
   for (WorkerAccount& account : accounts_ | std::views::values) account.file_system = nullptr;
   file_systems_.clear();
   report_count_ = reports.size();
@@ -35,12 +43,18 @@ void DiskSpaceLedger::set_reports(std::span<const DiskReport> reports, Clock::ti
     file_system.stored_bytes += account.stored_bytes;
     file_system.copy_bytes += account.copy_bytes;
     file_system.summary_bytes += account.summary_bytes;
+    file_system.recent_bytes += account.recent_bytes;
   }
 }
 
 void DiskSpaceLedger::set_stored_bytes(WorkerId worker, uint64_t byte_count) {
   const std::scoped_lock lock(mutex_);
-  accounts_[worker].stored_bytes = byte_count;
+  WorkerAccount& account = accounts_[worker];
+  const uint64_t added_bytes = byte_count - std::min(byte_count, std::exchange(account.stored_bytes, byte_count));
+  if (added_bytes == 0) return;
+  recent_writes_.push_back({report_time_, worker, added_bytes});
+  account.recent_bytes += added_bytes;
+  if (account.file_system != nullptr) account.file_system->recent_bytes += added_bytes;
 }
 
 const DiskSpaceLedger::FileSystem* DiskSpaceLedger::find_file_system(WorkerId worker) const {
@@ -63,19 +77,33 @@ bool DiskSpaceLedger::has_space_for_copy(WorkerId worker, uint64_t size, CopyPur
   uint64_t min_free_bytes = get_disk_reserve_bytes(file_system->total_bytes);
   // A copy that restores a failure domain does not wait for jobs.
   if (purpose == CopyPurpose::kSubstitute) {
-    min_free_bytes = std::max(min_free_bytes, file_system->get_capacity_bytes() / kMinHeadroomDivisor);
+    min_free_bytes = file_system->get_substitute_headroom_bytes();
   } else if (purpose == CopyPurpose::kLongOutageSubstitute) {
     min_free_bytes = file_system->get_long_outage_headroom_bytes();
   } else {
     if (purpose == CopyPurpose::kSameDomainSubstitute)
       min_free_bytes = std::max(min_free_bytes, file_system->get_capacity_bytes() / kHeadroomDivisor);
+    if (purpose == CopyPurpose::kJobOutput) min_free_bytes = file_system->get_substitute_headroom_bytes();
     min_free_bytes += static_cast<uint64_t>(peak_demand_bytes_) / report_count_ * file_system->worker_count;
   }
   return min_free_bytes + file_system->copy_bytes + size <= file_system->free_bytes;
 }
 
+uint64_t DiskSpaceLedger::FileSystem::get_substitute_headroom_bytes() const {
+  return std::max(get_disk_reserve_bytes(total_bytes), get_capacity_bytes() / kMinHeadroomDivisor);
+}
+
 uint64_t DiskSpaceLedger::FileSystem::get_long_outage_headroom_bytes() const {
   return std::max(get_disk_reserve_bytes(total_bytes), get_capacity_bytes() / kLongOutageHeadroomDivisor);
+}
+
+uint64_t DiskSpaceLedger::FileSystem::get_rewrite_headroom_bytes(RewritePurpose purpose) const {
+  if (purpose == RewritePurpose::kRequired) return 0;
+  const uint64_t headroom_bytes = get_substitute_headroom_bytes();
+  if (purpose == RewritePurpose::kRequested)
+    return std::min(headroom_bytes, free_bytes - free_bytes / kRequestedRewriteDivisor);
+  const uint64_t spare_bytes = free_bytes - std::min(free_bytes, headroom_bytes);
+  return headroom_bytes + spare_bytes - spare_bytes / kBackgroundRewriteDivisor;
 }
 
 uint64_t DiskSpaceLedger::get_long_outage_space_bytes(std::span<const WorkerId> workers) const {
@@ -91,6 +119,32 @@ uint64_t DiskSpaceLedger::get_long_outage_space_bytes(std::span<const WorkerId> 
   return space_bytes;
 }
 
+RewriteLimits DiskSpaceLedger::get_rewrite_limits(RewritePurpose purpose) const {
+  RewriteLimits limits{.purpose = purpose};
+  if (purpose == RewritePurpose::kRequired) return limits;  // Its estimates are upper bounds.
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [worker, account] : accounts_) {
+    if (account.file_system != nullptr)
+      limits.min_free_bytes[worker] = account.file_system->get_rewrite_headroom_bytes(purpose);
+  }
+  return limits;
+}
+
+std::optional<WorkerId> DiskSpaceLedger::find_worker_without_space(const WorkerSizes& sizes,
+                                                                   const RewriteLimits& limits) const {
+  const std::scoped_lock lock(mutex_);
+  std::map<const FileSystem*, uint64_t> total_sizes;
+  for (const auto& [worker, size] : sizes) {
+    const FileSystem* file_system = find_file_system(worker);
+    const auto limit = limits.min_free_bytes.find(worker);
+    if (file_system == nullptr || limit == limits.min_free_bytes.end()) continue;
+    const uint64_t total_size = total_sizes[file_system] += size;
+    const uint64_t unreported_bytes = file_system->copy_bytes + file_system->recent_bytes;
+    if (limit->second + unreported_bytes + total_size > file_system->free_bytes) return worker;
+  }
+  return std::nullopt;
+}
+
 void DiskSpaceLedger::reserve_copy(WorkerId worker, uint64_t size) {
   const std::scoped_lock lock(mutex_);
   WorkerAccount& account = accounts_[worker];
@@ -101,6 +155,13 @@ void DiskSpaceLedger::reserve_copy(WorkerId worker, uint64_t size) {
 void DiskSpaceLedger::release_copy(WorkerId worker, uint64_t size, Clock::time_point now) {
   const std::scoped_lock lock(mutex_);
   ended_copies_.push_back({now, worker, size});
+}
+
+void DiskSpaceLedger::cancel_copy(WorkerId worker, uint64_t size) {
+  const std::scoped_lock lock(mutex_);
+  WorkerAccount& account = accounts_[worker];
+  account.copy_bytes -= size;
+  if (account.file_system != nullptr) account.file_system->copy_bytes -= size;
 }
 
 void DiskSpaceLedger::set_summary_bytes(const std::map<WorkerId, uint64_t>& byte_counts) {
@@ -132,8 +193,9 @@ std::optional<PlanningSpace> DiskSpaceLedger::get_planning_space(const OutputDes
   PlanningSpace space;
   std::vector<std::pair<uint64_t, uint32_t>> shares;  // Per worker, with the number that share its file system.
   for (const auto& [name, file_system] : file_systems_) {
-    const uint64_t reserve_bytes =
-        output.is_stored ? get_disk_reserve_bytes(file_system.total_bytes) / (output.may_use_reserve ? 2 : 1) : 0;
+    uint64_t reserve_bytes = output.is_stored ? get_disk_reserve_bytes(file_system.total_bytes) : 0;
+    if (output.rewrite_purpose)
+      reserve_bytes = std::max(reserve_bytes / 2, file_system.get_rewrite_headroom_bytes(*output.rewrite_purpose));
     const uint64_t free_bytes = file_system.free_bytes - std::min(file_system.free_bytes, reserve_bytes);
     shares.insert(shares.end(), file_system.worker_count,
                   {free_bytes / file_system.worker_count, file_system.worker_count});

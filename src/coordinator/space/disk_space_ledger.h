@@ -29,8 +29,24 @@ enum class CopyPurpose : uint8_t {
   kSubstitute,            // Replaces a copy on a worker that is down.
   kSameDomainSubstitute,  // A substitute that cannot restore the group's number of failure domains.
   kLongOutageSubstitute,  // A substitute of either kind that may take half of the headroom.
-  kJobOutput,             // The third copy of a job's stored output.
+  kJobOutput,             // The third copy, or a move, of a job's stored output.
   kMove,                  // For balance.
+};
+
+// A number of bytes for each of some workers.
+using WorkerSizes = std::map<WorkerId, uint64_t>;
+
+// Why a dataset's groups are rewritten. The new groups exist beside the old ones until the commit.
+enum class RewritePurpose : uint8_t {
+  kRequired,    // It has no smaller alternative, and frees what it takes. Only the worker checks it.
+  kRequested,   // It may take the space beyond the headroom of substitutes, or a quarter of the free space.
+  kBackground,  // It may take half of the space beyond that headroom.
+};
+
+// The space that the rewrites of one operation leave free.
+struct RewriteLimits {
+  RewritePurpose purpose = RewritePurpose::kRequired;
+  WorkerSizes min_free_bytes;  // Of each worker's file system. Other workers have no limit.
 };
 
 // What the accepted jobs have yet to write, as totals over the cluster.
@@ -42,9 +58,9 @@ struct OutputDemand {
 // Where a batch's parts go.
 struct OutputDestination {
   bool is_stored = false;
-  bool may_use_reserve = false;        // Half of each disk's reserve then counts as free.
-  uint64_t export_file_system_id = 0;  // 0 if unknown.
-  bool has_parts = false;              // Whether any of its jobs writes parts.
+  std::optional<RewritePurpose> rewrite_purpose;  // Set if the output replaces records, and has a rewrite's limits.
+  uint64_t export_file_system_id = 0;             // 0 if unknown.
+  bool has_parts = false;                         // Whether any of its jobs writes parts.
 };
 
 // The space that a batch is planned for. See ClusterProfile for the fields.
@@ -55,9 +71,9 @@ struct PlanningSpace {
   bool holds_exports = false;
 };
 
-// Decides who may use the workers' disk space. Copies are booked on their target's file system, and jobs evenly on all
-// workers. Ingest needs no reservation: optional copies leave headroom for it. The workers still check each write.
-// It does no I/O and reads no clock. Thread-safe, and calls nothing while it holds its lock.
+// Decides who may use the workers' disk space. Copies and rewrites are booked on their target's file system, and jobs
+// evenly on all workers. Ingest needs no reservation: optional copies leave headroom for it. The workers still check
+// each write. It does no I/O and reads no clock. Thread-safe, and calls nothing while it holds its lock.
 class DiskSpaceLedger {
  public:
   // A write is included in its worker's reports after this time.
@@ -65,7 +81,8 @@ class DiskSpaceLedger {
 
   // Replaces all reports. The first one of each file system states its size.
   void set_reports(std::span<const DiskReport> reports, Clock::time_point now);
-  // Sets the size of the worker's copies. It takes effect with the next set_reports.
+  // Sets the size of the worker's copies. It takes effect with the next set_reports, but rewrites allow for an increase
+  // at once, and for kReportDelay.
   void set_stored_bytes(WorkerId worker, uint64_t byte_count);
 
   // Returns the free space of the worker's file system that quarantined files leave to ingest and jobs.
@@ -74,9 +91,14 @@ class DiskSpaceLedger {
   bool has_space_for_copy(WorkerId worker, uint64_t size, CopyPurpose purpose) const;
   // Returns the space that copies for kLongOutageSubstitute may take, as a total over the file systems of `workers`.
   uint64_t get_long_outage_space_bytes(std::span<const WorkerId> workers) const;
+  RewriteLimits get_rewrite_limits(RewritePurpose purpose) const;
+  // Returns a worker whose file system cannot take its part of `sizes` within `limits`.
+  std::optional<WorkerId> find_worker_without_space(const WorkerSizes& sizes, const RewriteLimits& limits) const;
   void reserve_copy(WorkerId worker, uint64_t size);
   // The reservation ends kReportDelay after `now`.
   void release_copy(WorkerId worker, uint64_t size, Clock::time_point now);
+  // Ends the reservation of a copy that has not started.
+  void cancel_copy(WorkerId worker, uint64_t size);
 
   // Replaces the size of each worker's summaries. It takes effect with the next set_reports.
   void set_summary_bytes(const std::map<WorkerId, uint64_t>& byte_counts);
@@ -101,16 +123,20 @@ class DiskSpaceLedger {
     uint64_t stored_bytes = 0;   // The sum over its workers.
     uint64_t copy_bytes = 0;     // The sum over its workers.
     uint64_t summary_bytes = 0;  // The sum over its workers.
+    uint64_t recent_bytes = 0;   // The sum over its workers.
 
     // Excludes other programs' files, so that the headroom is in proportion on a shared disk.
     uint64_t get_capacity_bytes() const { return free_bytes + stored_bytes + summary_bytes; }
+    uint64_t get_substitute_headroom_bytes() const;
     uint64_t get_long_outage_headroom_bytes() const;
+    uint64_t get_rewrite_headroom_bytes(RewritePurpose purpose) const;
   };
   struct WorkerAccount {
     FileSystem* file_system = nullptr;
     uint64_t stored_bytes = 0;
     uint64_t copy_bytes = 0;  // Of the copies that run, or that the reports may not include yet.
     uint64_t summary_bytes = 0;
+    uint64_t recent_bytes = 0;  // The increases of `stored_bytes` that the reports may not include yet.
   };
   struct EndedCopy {
     Clock::time_point end_time;
@@ -125,6 +151,8 @@ class DiskSpaceLedger {
   std::map<WorkerId, WorkerAccount> accounts_;
   size_t report_count_ = 0;
   std::deque<EndedCopy> ended_copies_;
+  std::deque<EndedCopy> recent_writes_;
+  Clock::time_point report_time_;
   double output_demand_bytes_ = 0;
   double peak_demand_bytes_ = 0;
   Clock::time_point peak_demand_time_;

@@ -143,28 +143,6 @@ class CompactionPlanner {
 
 }  // namespace
 
-void drop_merges_without_space(CompactionPlan& plan, ReplicaMap& replicas, const DiskSpaceLedger& disk_space) {
-  // The output is spread like the input, but fewer racks may share its copies.
-  constexpr uint64_t kOutputMargin = 2;
-  std::map<WorkerId, uint64_t> output_sizes;
-  std::erase_if(plan.segment_merges, [&](const std::vector<DatasetGroup>& merge) {
-    std::map<WorkerId, uint64_t> merge_sizes;
-    CopyPurpose purpose = CopyPurpose::kSubstitute;
-    for (const DatasetGroup& input : merge) {
-      const GroupState& group = replicas.get_group(input.info.id);
-      if (group.health != GroupHealth::kHealthy) purpose = CopyPurpose::kSameDomainSubstitute;
-      for (const WorkerId holder : group.holders) {
-        if (replicas.get_worker(holder).is_up) merge_sizes[holder] += kOutputMargin * group.size;
-      }
-    }
-    for (const auto& [worker, size] : merge_sizes) {
-      if (!disk_space.has_space_for_copy(worker, output_sizes[worker] + size, purpose)) return true;
-    }
-    for (const auto& [worker, size] : merge_sizes) output_sizes[worker] += size;
-    return false;
-  });
-}
-
 CompactionPlan CompactionTrigger::plan_compaction(const Dataset& dataset, ReplicaMap& replicas,
                                                   const StorageSettings& settings, bool is_requested,
                                                   uint64_t last_sequence) {

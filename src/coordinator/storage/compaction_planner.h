@@ -3,7 +3,6 @@
 #pragma once
 
 #include "catalog/dataset.h"
-#include "coordinator/space/disk_space_ledger.h"
 #include "coordinator/storage/replica_map.h"
 
 namespace tercet {
@@ -16,10 +15,6 @@ struct CompactionPlan {
 
   bool is_empty() const { return segment_merges.empty() && group_merges.empty() && splits.empty(); }
 };
-
-// Drops the segment merges whose output, which exists beside its input until the commit, would take the headroom that
-// substitute copies leave.
-void drop_merges_without_space(CompactionPlan& plan, ReplicaMap& replicas, const DiskSpaceLedger& disk_space);
 
 // Decides when one dataset needs which compaction.
 class CompactionTrigger {

@@ -67,6 +67,11 @@ uint32_t get_max_replica_count(const Dataset& dataset, const DeletionRule& rule)
   return replica_count == 0 ? dataset.replica_count : replica_count;
 }
 
+// An expiry must be able to free full disks.
+RewritePurpose get_net_sort_purpose(std::optional<Word> watermark) {
+  return watermark ? RewritePurpose::kRequired : RewritePurpose::kRequested;
+}
+
 }  // namespace
 
 Word get_ingest_watermark(const Dataset* dataset) {
@@ -89,6 +94,13 @@ Word DatasetOperations::get_pending_watermark(const std::string& dataset) const 
     return pending->second;
   }
   return get_ingest_watermark(catalog_.get_catalog().find_dataset(dataset));
+}
+
+RewriteLimits DatasetOperations::get_rewrite_limits(RewritePurpose purpose) {
+  // The ledger must know the files that were stored just before this operation.
+  for (const auto& [id, worker] : services_.replicas.get_workers())
+    services_.disk_space.set_stored_bytes(id, worker.stored_bytes);
+  return services_.disk_space.get_rewrite_limits(purpose);
 }
 
 Json DatasetOperations::describe_no_change() const {
@@ -140,20 +152,27 @@ bool DatasetOperations::try_delete_rows(const OperationScope& scope, const Delet
 }
 
 std::unique_ptr<GroupRewriter> DatasetOperations::delete_rows(const OperationScope& scope, const DeletionRule& rule,
-                                                              const std::function<void(GroupRewriter&)>& add_rows) {
-  const auto try_rewrite = [&](bool stops_on_full_disks) {
-    auto rewriter = std::make_unique<GroupRewriter>(services_, scope.lock, scope.stop_token, get_dataset(scope));
+                                                              const std::function<void(GroupRewriter&)>& add_rows,
+                                                              RewritePurpose final_purpose) {
+  const RewriteLimits requested_limits = get_rewrite_limits(RewritePurpose::kRequested);
+  std::string space_error;
+  const auto try_rewrite = [&](bool is_limited) {
+    auto rewriter = std::make_unique<GroupRewriter>(services_, scope.lock, scope.stop_token, get_dataset(scope),
+                                                    is_limited ? requested_limits : RewriteLimits());
     if (add_rows) add_rows(*rewriter);
-    if (!try_delete_rows(scope, rule, *rewriter, stops_on_full_disks)) rewriter.reset();
-    return rewriter;
+    if (try_delete_rows(scope, rule, *rewriter, is_limited)) return rewriter;
+    space_error = rewriter->get_last_error();
+    return std::unique_ptr<GroupRewriter>();
   };
   if (auto rewriter = try_rewrite(true)) return rewriter;
   separate_deleted_rows(services_, scope.lock, scope.stop_token, scope.dataset, rule);
+  const auto has_held_snapshot = [&] { return services_.get_max_held_sequence(scope.dataset) > 0; };
   try {
-    return try_rewrite(false);
+    // The commit frees no segment that a batch keeps.
+    if (auto rewriter = try_rewrite(final_purpose != RewritePurpose::kRequired || has_held_snapshot())) return rewriter;
+    throw_error(ErrorCode::kIo, "cannot rewrite the dataset's segments, so it is unchanged: {}", space_error);
   } catch (const Error& error) {
-    const bool is_held =
-        !get_dataset(scope).removed_groups.empty() || services_.get_max_held_sequence(scope.dataset) > 0;
+    const bool is_held = !get_dataset(scope).removed_groups.empty() || has_held_snapshot();
     if (error.get_code() != ErrorCode::kIo || !is_held) throw;
     throw_error(ErrorCode::kIo,
                 "{}; a batch keeps the segments of dataset \"{}\", so repeat the command after its end or after "
@@ -276,7 +295,7 @@ Json DatasetOperations::net_records(const OperationScope& scope) {
 
 Json DatasetOperations::run_net_sort(const OperationScope& scope, const Json& sort, std::optional<Word> watermark) {
   NetSortBatch batch(get_gateway(), scope.lock);
-  const auto [job_id, origin] = batch.run_sort(sort, scope.stop_token);
+  const auto [job_id, origin] = batch.run_sort(sort, get_net_sort_purpose(watermark), scope.stop_token);
   return import_net_records(scope, job_id, origin, watermark);
 }
 
@@ -317,9 +336,10 @@ Json DatasetOperations::import_net_records(const OperationScope& scope, const st
   // Output parts have no sample, so they are rewritten.
   const std::optional<Word> net_time = watermark.transform([](Word time) { return time - 1; });
   const uint32_t replica_count = get_max_replica_count(dataset, rule);
-  const auto rewriter = delete_rows(scope, rule, [&, parts = output->second](GroupRewriter& target) {
+  const auto import_parts = [&, parts = output->second](GroupRewriter& target) {
     for (const PlacedFile& part : parts) target.import_part(part.info, net_time, replica_count);
-  });
+  };
+  const auto rewriter = delete_rows(scope, rule, import_parts, get_net_sort_purpose(watermark));
   // Later ingests keep all their rows, and so can still be undone.
   const uint64_t netted_sequence =
       watermark ? std::max(dataset.created_sequence, rewriter->get_last_deleted_sequence()) : sequence;
@@ -338,28 +358,32 @@ CompactionPlan DatasetOperations::plan_dataset_compaction(const std::string& nam
                                                           catalog.settings, is_requested, last_sequence);
 }
 
-Json DatasetOperations::run_compaction(const OperationScope& scope, CompactionPlan plan) {
-  if (plan.is_empty()) return describe_no_change();
-  GroupRewriter rewriter(services_, scope.lock, scope.stop_token, get_dataset(scope));
+bool DatasetOperations::run_compaction(const OperationScope& scope, CompactionPlan plan, const RewriteLimits& limits) {
+  GroupRewriter rewriter(services_, scope.lock, scope.stop_token, get_dataset(scope), limits);
   for (const auto& segments : plan.segment_merges) rewriter.merge_segments(segments);
   for (auto& groups : plan.group_merges) rewriter.merge_groups(std::move(groups));
   for (const auto& [group, slice_count] : plan.splits) rewriter.split_group(group, slice_count);
   while (!rewriter.advance_steps()) {
   }
-  return commit_change(scope, {.dataset = scope.dataset}, rewriter);
+  ReplaceGroups change;
+  rewriter.describe_change(change);
+  if (change.removed.empty()) return false;
+  commit_change(scope, {.dataset = scope.dataset}, rewriter);
+  return true;
 }
 
 // The groups that one pass writes can be merged by the next. Later ingests are left out, so that the passes end.
 Json DatasetOperations::compact_groups(const OperationScope& scope) {
   const uint64_t last_sequence = catalog_.get_catalog().position.sequence;
+  const RewriteLimits limits = get_rewrite_limits(RewritePurpose::kRequested);
   size_t min_deferred_count = SIZE_MAX;
   for (Clock::time_point progress_time = Clock::now(); !scope.stop_token.stop_requested();) {
     catalog_.check_serving();
     CompactionPlan plan = plan_dataset_compaction(scope.dataset, true, last_sequence);
-    const size_t deferred_count = plan.deferred_group_count;
-    if (!plan.is_empty()) {
-      // A pass leaves no receipt, so that a new leader continues the request.
-      run_compaction({scope.lock, scope.stop_token, scope.dataset}, std::move(plan));
+    const size_t merge_count = plan.segment_merges.size() + plan.group_merges.size();
+    const size_t deferred_count = plan.deferred_group_count + merge_count;
+    // A pass leaves no receipt, so that a new leader continues the request.
+    if (run_compaction({scope.lock, scope.stop_token, scope.dataset}, std::move(plan), limits)) {
       min_deferred_count = SIZE_MAX;
       continue;
     }
@@ -369,6 +393,13 @@ Json DatasetOperations::compact_groups(const OperationScope& scope) {
     if (deferred_count < min_deferred_count)
       std::tie(min_deferred_count, progress_time) = std::pair(deferred_count, Clock::now());
     if (Clock::now() - progress_time > kDeferralTimeout) {
+      if (merge_count > 0) {
+        throw_error(
+            ErrorCode::kIo,
+            "dataset \"{}\" is only partly compacted: {} merges would take the disk space that the workers keep "
+            "free for ingests; expire or drop data, or add workers",
+            scope.dataset, merge_count);
+      }
       throw_error(
           ErrorCode::kIo,
           "dataset \"{}\" is only partly compacted: {} groups lack a copy or have a holder that is down; repeat "
@@ -383,7 +414,7 @@ Json DatasetOperations::compact_groups(const OperationScope& scope) {
   throw Error(ErrorCode::kCancelled, "the compaction was cancelled");
 }
 
-void DatasetOperations::start_compactions(const DiskSpaceLedger& disk_space) {
+void DatasetOperations::start_compactions() {
   const DatasetCatalog& catalog = catalog_.get_catalog();
   std::erase_if(compaction_states_, [&](const auto& entry) { return catalog.find_dataset(entry.first) == nullptr; });
   if (services_.replicas.is_inventory_pending()) return;
@@ -395,10 +426,10 @@ void DatasetOperations::start_compactions(const DiskSpaceLedger& disk_space) {
     state.examined_group = last_group;
     state.examination_time = Clock::now();
     const auto plan = std::make_shared<CompactionPlan>(plan_dataset_compaction(name, false, catalog.position.sequence));
-    drop_merges_without_space(*plan, services_.replicas, disk_space);
     if (plan->is_empty()) continue;
     runner_.start_in_background(name, [this, name, plan](Lock& lock, const std::stop_token& stop_token) {
-      return run_compaction({lock, stop_token, name}, std::move(*plan));
+      run_compaction({lock, stop_token, name}, std::move(*plan), get_rewrite_limits(RewritePurpose::kBackground));
+      return Json();
     });
   }
 }

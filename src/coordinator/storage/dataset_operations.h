@@ -38,7 +38,7 @@ class DatasetOperations {
   // Returns whether commits must wait, so that a deletion can finish.
   bool are_ingests_suspended(const std::string& dataset) const { return suspended_datasets_.contains(dataset); }
   // Starts a compaction of each dataset that has changed and needs one. Called about once a second.
-  void start_compactions(const DiskSpaceLedger& disk_space);
+  void start_compactions();
 
   // `created_sequence` identifies the dataset, so that a repeated request spares a new one of the same name.
   Json drop_dataset(const OperationScope& scope, uint64_t created_sequence);
@@ -69,11 +69,14 @@ class DatasetOperations {
   const Dataset& get_dataset(const OperationScope& scope) const {
     return catalog_.get_catalog().get_dataset(scope.dataset);
   }
+  RewriteLimits get_rewrite_limits(RewritePurpose purpose);
   Json describe_no_change() const;
   // Returns a complete rewriter, once no other live group has a row that `rule` deletes. `add_rows`, if set, queues the
-  // rows that replace them, and can be called again for a second rewriter.
+  // rows that replace them, and can be called again for a second rewriter. `final_purpose` limits the space of the
+  // rows that cannot be rewritten in smaller steps.
   std::unique_ptr<GroupRewriter> delete_rows(const OperationScope& scope, const DeletionRule& rule,
-                                             const std::function<void(GroupRewriter&)>& add_rows = {});
+                                             const std::function<void(GroupRewriter&)>& add_rows = {},
+                                             RewritePurpose final_purpose = RewritePurpose::kRequired);
   // One attempt of delete_rows. Returns false if `stops_on_full_disks` and `rewriter` is out of space.
   bool try_delete_rows(const OperationScope& scope, const DeletionRule& rule, GroupRewriter& rewriter,
                        bool stops_on_full_disks);
@@ -81,7 +84,8 @@ class DatasetOperations {
   Json record_change(const OperationScope& scope, uint64_t removed_record_count);
   Json commit_change(const OperationScope& scope, ReplaceGroups change, const GroupRewriter& rewriter);
   CompactionPlan plan_dataset_compaction(const std::string& name, bool is_requested, uint64_t last_sequence);
-  Json run_compaction(const OperationScope& scope, CompactionPlan plan);
+  // Commits the merges that fit within `limits`, and the splits. Returns false if there were none.
+  bool run_compaction(const OperationScope& scope, CompactionPlan plan, const RewriteLimits& limits);
   // Runs `sort`, and replaces the records that it read by its output; with a `watermark`, those below it.
   Json run_net_sort(const OperationScope& scope, const Json& sort, std::optional<Word> watermark);
   Json import_net_records(const OperationScope& scope, const std::string& job_id, const JobOrigin& origin,

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kProgressTimeout = 60s;
 constexpr Duration kFullDiskTimeout = 5s;
+// The reservations of finished steps end within this time.
+constexpr Duration kBookingTimeout = DiskSpaceLedger::kReportDelay + 2s;
 constexpr size_t kRunningStepsPerWorker = 4;
 constexpr Duration kPollInterval = 10ms;
 constexpr size_t kStepsPerPollInterval = 500;
@@ -29,15 +31,20 @@ bool is_copy_advancing(ReplicaMap& replicas, const GroupState& group) {
 }  // namespace
 
 GroupRewriter::GroupRewriter(const RewriteServices& services, Lock& lock, std::stop_token stop_token,
-                             const Dataset& dataset)
+                             const Dataset& dataset, RewriteLimits limits)
     : services_(services),
       lock_(lock),
       stop_token_(std::move(stop_token)),
+      limits_(std::move(limits)),
       word_count_(dataset.schema.get_word_count()),
       time_word_(find_time_word(dataset.schema).value_or(0)),
       layout_(choose_segment_layout(dataset.schema, list_sort_key_words(dataset.schema, dataset.get_sort_key()))),
       default_words_(dataset.schema.list_default_words()) {
   services_.placement.refresh_copysets();
+}
+
+GroupRewriter::~GroupRewriter() {
+  for (Step& step : steps_) set_booked_sizes(step, {});
 }
 
 GroupPlacement GroupRewriter::get_current_placement(const DatasetGroup& group) const {
@@ -94,10 +101,14 @@ void GroupRewriter::merge_segments(std::span<const DatasetGroup> segments) {
     replica_count = std::max(replica_count, segment.placement.replica_count);
   }
   queue_rewrite(std::move(inputs), {}, services_.placement.choose_placement(replica_count), std::move(replaced));
+  steps_.back().is_merge = true;
+  steps_.back().has_unhealthy_input = std::ranges::any_of(segments, [&](const DatasetGroup& segment) {
+    return services_.replicas.get_group(segment.info.id).health != GroupHealth::kHealthy;
+  });
 }
 
 void GroupRewriter::merge_groups(std::vector<DatasetGroup> groups) {
-  Step& step = steps_.emplace_back(Step{.placement = get_current_placement(groups.front())});
+  Step& step = steps_.emplace_back(Step{.placement = get_current_placement(groups.front()), .is_merge = true});
   for (const DatasetGroup& group : groups) step.replaced.push_back(group.info.id);
   step.task = AssembleTask{.sources = std::move(groups)};
 }
@@ -127,6 +138,101 @@ WorkerList GroupRewriter::list_up_holders(GroupId id) {
   }
   if (holders.empty()) last_error_ = format_text("no worker that holds group {:016x} is up", id);
   return holders;
+}
+
+WorkerList GroupRewriter::list_assemblers(const AssembleTask& task) {
+  std::map<WorkerId, size_t> source_counts;
+  for (const DatasetGroup& source : task.sources) {
+    for (const WorkerId holder : list_up_holders(source.info.id)) ++source_counts[holder];
+  }
+  WorkerList assemblers;
+  for (const auto& [holder, count] : source_counts) {
+    if (count == task.sources.size() && !services_.replicas.get_worker(holder).is_stalled) assemblers.push_back(holder);
+  }
+  return assemblers;
+}
+
+WorkerSizes GroupRewriter::estimate_remaining_writes(const Step& step) {
+  ReplicaMap& replicas = services_.replicas;
+  WorkerSizes sizes;
+  WorkerList holders;
+  uint64_t size = 0;
+  if (step.state == StepState::kFinished) {
+    if (!step.output) return {};
+    size = step.output->info.size;
+    holders = list_up_holders(step.output->info.id);
+  } else if (const auto* rewrite = std::get_if<RewriteTask>(&step.task)) {
+    for (const RewriteInput& input : rewrite->inputs) size += input.member.info.size;
+  } else if (const auto* assembly = std::get_if<AssembleTask>(&step.task)) {
+    for (const DatasetGroup& source : assembly->sources) size += source.info.size / assembly->slice_count;
+    holders = list_assemblers(*assembly);
+    for (const WorkerId holder : holders) {
+      // Hard links cannot cross disks.
+      if (assembly->sources.size() > 1 && replicas.get_worker(holder).disks.size() > 1) sizes[holder] = size;
+    }
+  } else {
+    return {};
+  }
+  WorkerList targets = holders;
+  // Full workers are the last choice, as in choose_writer.
+  for (const bool is_selective : {true, false}) {
+    const auto is_usable = [&](const StorageWorker& worker) {
+      return worker.is_keeping_copies() && !replicas.is_backing_off(worker) &&
+             (!is_selective || worker.has_free_space());
+    };
+    targets =
+        replicas.choose_workers(step.placement.copyset_index, {}, step.placement.replica_count, is_usable, targets);
+  }
+  for (const WorkerId target : targets | std::views::drop(holders.size())) sizes[target] = size;
+  return sizes;
+}
+
+// A copy's target changes if a worker fails, so this is repeated until the commit.
+bool GroupRewriter::try_book_space(Step& step) {
+  WorkerSizes sizes = estimate_remaining_writes(step);
+  WorkerSizes new_sizes = sizes;
+  std::erase_if(new_sizes, [&](const auto& entry) { return step.booked_sizes.contains(entry.first); });
+  std::optional<WorkerId> full_worker = services_.disk_space.find_worker_without_space(new_sizes, limits_);
+  // The output of such a merge also has the copy that its input lacks.
+  if (step.has_unhealthy_input && limits_.purpose == RewritePurpose::kBackground) {
+    for (const auto& [worker, size] : new_sizes) {
+      if (!services_.disk_space.has_space_for_copy(worker, size, CopyPurpose::kSameDomainSubstitute))
+        full_worker = worker;
+    }
+  }
+  step.is_blocked = full_worker.has_value();
+  if (!full_worker) {
+    set_booked_sizes(step, std::move(sizes));
+    return true;
+  }
+  last_error_ =
+      format_text("the new segments would take the disk space that worker-{} keeps free for ingests", *full_worker);
+  if (step.output) services_.replicas.replicate_staged_group(step.output->info.id, 0);  // Ends its further copies.
+  return false;
+}
+
+void GroupRewriter::set_booked_sizes(Step& step, WorkerSizes sizes) {
+  for (const auto& [worker, size] : sizes) {
+    uint64_t& booked_size = step.booked_sizes[worker];
+    if (size > booked_size) services_.disk_space.reserve_copy(worker, size - booked_size);
+    booked_size -= std::min(booked_size, size);
+  }
+  for (const auto& [worker, size] : std::exchange(step.booked_sizes, std::move(sizes))) {
+    if (step.start_count == 0) {
+      services_.disk_space.cancel_copy(worker, size);
+    } else if (size > 0) {
+      services_.disk_space.release_copy(worker, size, Clock::now());
+    }
+  }
+}
+
+void GroupRewriter::drop_blocked_merges() {
+  steps_.remove_if([&](Step& step) {
+    if (!step.is_merge || !step.is_blocked) return false;
+    if (step.output) services_.replicas.get_group(step.output->info.id).is_staged = false;
+    set_booked_sizes(step, {});
+    return true;
+  });
 }
 
 // A rewrite may use a disk's reserve, so when all disks are full it still finds a writer.
@@ -170,16 +276,10 @@ void GroupRewriter::start_attempts(Step& step, RewriteTask task) {
 }
 
 void GroupRewriter::start_attempts(Step& step, AssembleTask task) {
-  std::map<WorkerId, size_t> source_counts;
-  for (const DatasetGroup& source : task.sources) {
-    for (const WorkerId holder : list_up_holders(source.info.id)) ++source_counts[holder];
-  }
-  std::erase_if(source_counts, [&](const auto& entry) {
-    return entry.second < task.sources.size() || services_.replicas.get_worker(entry.first).is_stalled;
-  });
-  if (source_counts.empty()) return;
+  const WorkerList assemblers = list_assemblers(task);
+  if (assemblers.empty()) return;
   task.id = upload_->allocate_id();
-  for (const WorkerId holder : source_counts | std::views::keys) {
+  for (const WorkerId holder : assemblers) {
     step.attempts.push_back(services_.dispatcher.queue_attempt(holder, task));
   }
 }
@@ -285,6 +385,11 @@ bool GroupRewriter::replicate_outputs() {
 
 bool GroupRewriter::advance_steps() {
   services_.catalog.check_serving();
+  // The steps book their space before any of them starts, so that a change that cannot fit writes nothing.
+  for (Step& step : steps_) {
+    if (step.state == StepState::kWaiting && (step.is_blocked || step.booked_sizes.empty())) try_book_space(step);
+  }
+  drop_blocked_merges();
   if (steps_.empty() && staged_groups_.empty()) return true;
   if (!upload_) {
     upload_.emplace(services_.uploads, lock_);
@@ -300,12 +405,17 @@ bool GroupRewriter::advance_steps() {
   const size_t max_running_count =
       std::min(kRunningStepsPerWorker * services_.replicas.get_worker_count(),
                running_count + std::max(kMinStartsPerPoll, kStartsPerPollInterval * interval_count));
+  const bool has_blocked_step = std::ranges::any_of(steps_, &Step::is_blocked);
   bool is_complete = true;
   for (Step& step : steps_) {
     if (step.state == StepState::kRunning) collect_attempts(step);
-    if (step.state == StepState::kFinished && check_output(step)) continue;
+    if (step.state == StepState::kFinished && check_output(step) && try_book_space(step)) continue;
     is_complete = false;
     if (step.state != StepState::kWaiting || running_count >= max_running_count || is_overdue()) continue;
+    if (has_blocked_step) continue;
+    // A worker can have the space for a merged group in total, but on none of its disks.
+    step.is_blocked = step.is_merge && step.has_found_full_disk && std::holds_alternative<AssembleTask>(step.task);
+    if (step.is_blocked || !try_book_space(step)) continue;
     std::visit([&](const auto& task) { start_attempts(step, task); }, step.task);
     if (step.attempts.empty()) continue;
     step.state = StepState::kRunning;
@@ -313,6 +423,7 @@ bool GroupRewriter::advance_steps() {
     ++step.start_count;
     ++running_count;
   }
+  drop_blocked_merges();
   // The further copies come last, so that on full disks they cannot take the space that the steps need.
   if (is_complete && replicate_outputs()) return true;
   if (is_overdue() && !std::ranges::contains(steps_, StepState::kRunning, &Step::state)) {
@@ -325,10 +436,13 @@ bool GroupRewriter::advance_steps() {
 }
 
 bool GroupRewriter::is_out_of_space() const {
-  const auto is_blocked = [](const Step& step) {
+  const auto has_found_full_disk = [](const Step& step) {
     return step.has_found_full_disk && step.state != StepState::kFinished;
   };
-  return Clock::now() - progress_time_ > kFullDiskTimeout && std::ranges::any_of(steps_, is_blocked);
+  const auto idle_duration = Clock::now() - progress_time_;
+  return (idle_duration > kFullDiskTimeout && std::ranges::any_of(steps_, has_found_full_disk)) ||
+         (idle_duration > kBookingTimeout && std::ranges::any_of(steps_, &Step::is_blocked) &&
+          !std::ranges::contains(steps_, StepState::kRunning, &Step::state));
 }
 
 void GroupRewriter::describe_change(ReplaceGroups& change) const {

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "coordinator/space/disk_space_ledger.h"
 #include "coordinator/storage/placement_service.h"
 #include "coordinator/storage/task_dispatcher.h"
 #include "coordinator/storage/upload_table.h"
@@ -15,15 +16,19 @@ struct RewriteServices {
   PlacementService& placement;
   UploadTable& uploads;
   TaskDispatcher& dispatcher;
+  DiskSpaceLedger& disk_space;
   std::function<uint64_t(const std::string& dataset)> get_max_held_sequence;  // See GarbageCollector.
 };
 
 // Has the workers make new groups of one dataset from existing ones. The new groups are safe from collection while
-// this object exists. All methods need the catalog's lock.
+// this object exists. Each step first books the space of all its copies. A merge that does not fit within `limits` is
+// left out, and any other such step makes all wait. All methods need the catalog's lock.
 class GroupRewriter {
  public:
-  GroupRewriter(const RewriteServices& services, Lock& lock, std::stop_token stop_token, const Dataset& dataset);
+  GroupRewriter(const RewriteServices& services, Lock& lock, std::stop_token stop_token, const Dataset& dataset,
+                RewriteLimits limits = {});
   GroupRewriter(const GroupRewriter&) = delete;
+  ~GroupRewriter();
 
   // The next seven methods only queue their steps.
   // Replaces `group` by the rows that `rule` keeps. Of a large group, only the members that lose rows are rewritten.
@@ -44,8 +49,9 @@ class GroupRewriter {
   // Returns true, without releasing the lock, if every step has finished and every new group has its copies now.
   // Otherwise it starts or repeats steps, and releases the lock for a moment. Throws after a minute without progress.
   bool advance_steps();
-  // Returns whether a step has found a full disk, and no step has finished for some seconds.
+  // Returns whether a step has found a full disk or waits for space, and no step has finished for some seconds.
   bool is_out_of_space() const;
+  const std::string& get_last_error() const { return last_error_; }
   // Appends the replaced and the new groups to `change`. Valid right after advance_steps has returned true.
   void describe_change(ReplaceGroups& change) const;
   // Returns the sequence of the latest ingest that loses a row, or 0. Valid when describe_change is.
@@ -63,6 +69,10 @@ class GroupRewriter {
     bool keeps_matches = false;  // Of a MatchTask: the matching rows are then separated, not deleted.
     bool was_finished = false;
     bool has_found_full_disk = false;
+    bool is_merge = false;
+    bool has_unhealthy_input = false;                             // Of a merge of segments.
+    bool is_blocked = false;                                      // Its remaining copies do not fit within `limits_`.
+    WorkerSizes booked_sizes;                                     // Of the copies that are not written yet.
     std::vector<std::shared_ptr<const StorageAttempt>> attempts;  // An assembly has one on each replica.
     std::optional<Clock::time_point> success_time;                // Of the first of `attempts`, or when last durable.
     std::optional<DatasetGroup> output;
@@ -73,6 +83,14 @@ class GroupRewriter {
   void invert_last_step();
   GroupPlacement get_current_placement(const DatasetGroup& group) const;
   WorkerList list_up_holders(GroupId id);
+  // Returns the workers that can assemble the group from their own copies.
+  WorkerList list_assemblers(const AssembleTask& task);
+  // Returns an estimate of what each worker has yet to write for the step's output.
+  WorkerSizes estimate_remaining_writes(const Step& step);
+  // Books those writes, or sets `step.is_blocked` and returns false.
+  bool try_book_space(Step& step);
+  void set_booked_sizes(Step& step, WorkerSizes sizes);
+  void drop_blocked_merges();
   std::optional<WorkerId> choose_writer(const Step& step, std::span<const WorkerId> holders);
   void start_attempts(Step& step, RewriteTask task);
   void start_attempts(Step& step, AssembleTask task);
@@ -87,6 +105,7 @@ class GroupRewriter {
   RewriteServices services_;
   Lock& lock_;
   std::stop_token stop_token_;
+  RewriteLimits limits_;
   uint32_t word_count_;
   uint32_t time_word_;
   SegmentLayout layout_;

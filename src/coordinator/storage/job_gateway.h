@@ -5,6 +5,7 @@
 
 #include "base/json.h"
 #include "base/types.h"
+#include "coordinator/space/disk_space_ledger.h"
 
 namespace tercet {
 
@@ -27,7 +28,9 @@ class JobGateway {
 
   // Submits `manifest`, which has one job, as the batch `batch_id` with stored output, and waits for its end. Returns
   // the job's ID. Throws kConflict with the job's error unless it succeeds, and kCancelled after a stop request.
-  virtual std::string run_job(const std::string& batch_id, const Json& manifest, const std::stop_token& stop_token) = 0;
+  // `purpose` limits its disk space.
+  virtual std::string run_job(const std::string& batch_id, const Json& manifest, RewritePurpose purpose,
+                              const std::stop_token& stop_token) = 0;
   // Deletes an ended batch and its output. Does nothing if it does not exist, or has another `submit_unix_ms`.
   virtual void delete_batch(const std::string& batch_id, std::optional<int64_t> submit_unix_ms) = 0;
   // Returns whether the loss of the worker's tasks and outputs could take a job past its round budget.

@@ -81,7 +81,9 @@ std::vector<size_t> JobOutputStore::commit_output(Lock& lock, const std::string&
       CommitOutput change{output_id};
       for (const StoredSegment& segment : segments) {
         change.parts.push_back({segment.info, replicas_.get_group(segment.info.id).placement});
-        change.parts.back().placement.replica_count = kDefaultReplicaCount;
+        // A net sort's output is deleted after its import, which needs the space of a third copy.
+        change.parts.back().placement.replica_count =
+            reserve_owners_.contains(output_id) ? kAcknowledgedCopyCount : kDefaultReplicaCount;
       }
       catalog_.append_change(change);
       break;

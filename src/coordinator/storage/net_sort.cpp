@@ -63,10 +63,11 @@ NetSortBatch::~NetSortBatch() {
   }
 }
 
-NetSortBatch::Outcome NetSortBatch::run_sort(const Json& job, const std::stop_token& stop_token) {
+NetSortBatch::Outcome NetSortBatch::run_sort(const Json& job, RewritePurpose purpose,
+                                             const std::stop_token& stop_token) {
   const ScopedUnlock unlock(lock_);
   try {
-    const std::string job_id = gateway_.run_job(batch_id_, {{"jobs", Json::array({job})}}, stop_token);
+    const std::string job_id = gateway_.run_job(batch_id_, {{"jobs", Json::array({job})}}, purpose, stop_token);
     return {.job_id = job_id, .origin = gateway_.describe_job(job_id)};
   } catch (const Error& error) {
     throw_error(error.get_code(), "the dataset is unchanged, because its net sort did not succeed: {}", error.what());

@@ -27,7 +27,7 @@ class NetSortBatch {
   ~NetSortBatch();
   NetSortBatch(const NetSortBatch&) = delete;
 
-  Outcome run_sort(const Json& job, const std::stop_token& stop_token);
+  Outcome run_sort(const Json& job, RewritePurpose purpose, const std::stop_token& stop_token);
 
  private:
   JobGateway& gateway_;

@@ -14,7 +14,7 @@ constexpr size_t kGroupsPerPass = 10'000;
 constexpr Duration kMaxExposureDuration = 10s;
 // After an outage of this many grace periods, substitute copies may take half of the headroom.
 constexpr int kLongOutageGraceCount = 12;
-// The same while a whole rack is down, and for copies that cannot replace the lost rack.
+// The same for copies that cannot replace the lost failure domain.
 constexpr Duration kLongDomainOutageDuration = 24h;
 // Bounds the disk space of the extra copies that moves make before the old ones are deleted.
 constexpr size_t kMaxQueuedMoveCount = 32;
@@ -22,15 +22,14 @@ constexpr size_t kMaxQueuedMoveCount = 32;
 constexpr size_t kMaxSkippedWorkerCount = 8;
 constexpr uint64_t kAssumedLinkBytesPerSecond = 1'250'000'000;
 
-// Returns whether all members of a rack are down, and none has been for kLongDomainOutageDuration.
-bool has_recent_rack_outage(ReplicaMap& replicas) {
-  std::map<uint32_t, bool> is_recent_by_domain;
+// Returns whether all members of a rack are down.
+bool has_rack_outage(ReplicaMap& replicas) {
+  std::map<uint32_t, bool> is_down_by_domain;
   for (const StorageWorker& worker : replicas.get_workers() | std::views::values) {
     if (!worker.is_member || worker.info.description.rack.empty()) continue;
-    is_recent_by_domain.try_emplace(worker.domain, true).first->second &=
-        !worker.is_up && !replicas.is_unavailable_for(worker, kLongDomainOutageDuration);
+    is_down_by_domain.try_emplace(worker.domain, true).first->second &= !worker.is_up;
   }
-  return std::ranges::contains(is_recent_by_domain | std::views::values, true);
+  return std::ranges::contains(is_down_by_domain | std::views::values, true);
 }
 
 }  // namespace
@@ -71,8 +70,8 @@ CopyPurpose RepairPlanner::get_copy_purpose(GroupId id, const GroupState& group,
       return CopyPurpose::kLongOutageSubstitute;
     return is_domain_lost ? CopyPurpose::kSameDomainSubstitute : CopyPurpose::kSubstitute;
   }
-  if (is_move) return CopyPurpose::kMove;
-  return JobOutputStore::is_output_upload(get_upload_id(id)) ? CopyPurpose::kJobOutput : CopyPurpose::kRequired;
+  if (JobOutputStore::is_output_upload(get_upload_id(id))) return CopyPurpose::kJobOutput;
+  return is_move ? CopyPurpose::kMove : CopyPurpose::kRequired;
 }
 
 bool RepairPlanner::check_copy_space(GroupId id, const GroupState& group, WorkerId target, bool is_move) {
@@ -101,7 +100,7 @@ void RepairPlanner::update_substitute_demand() {
     if (worker.is_keeping_copies()) targets.push_back(worker.id);
   }
   // During a rack's outage, the headroom is not available to substitutes.
-  do_all_substitutes_fit_ = demand_bytes > 0 && !has_recent_rack_outage(replicas_) &&
+  do_all_substitutes_fit_ = demand_bytes > 0 && !has_rack_outage(replicas_) &&
                             demand_bytes <= disk_space_.get_long_outage_space_bytes(targets);
 }
 

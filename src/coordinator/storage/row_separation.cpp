@@ -33,7 +33,7 @@ class RowSeparator {
     Clock::time_point commit_time = Clock::now();
     Clock::time_point release_time = commit_time;
     while (!pending_groups_.empty() && Clock::now() - commit_time < kReleaseTimeout &&
-           Clock::now() - release_time < kReportTimeout) {
+           Clock::now() - release_time < kReportTimeout && !evaluate_failpoint("separation.expire_timeout")) {
       do {
         wait_for_next_poll();
       } while (evaluate_failpoint("separation.suspend"));

@@ -179,8 +179,9 @@ class TaskRunner {
       }
     }
     const GroupInfo& first = task.sources.front().info;
-    result_.is_source_unchanged =
-        task.sources.size() == 1 && !first.is_single_segment() && kept.size() == first.member_count;
+    // An inverted task does not replace its source, so it must make a group in any case.
+    result_.is_source_unchanged = !task.is_inverted && task.sources.size() == 1 && !first.is_single_segment() &&
+                                  kept.size() == first.member_count;
     if (kept.empty() || result_.is_source_unchanged) return;
     disk_ = local_.replicas.create_group(task.id, kept, std::move(paths), [this] { report_progress(); });
     result_.group = summarize_members(task.id, kept);

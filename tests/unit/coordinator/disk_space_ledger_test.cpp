@@ -29,9 +29,38 @@ TEST(DiskSpaceLedgerTest, EachPurposeLeavesItsHeadroom) {
   EXPECT_TRUE(ledger.has_space_for_copy(0, 400, CopyPurpose::kRequired));
 
   ledger.set_output_demand({}, kStartTime + DiskSpaceLedger::kReportDelay);
-  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kJobOutput), 400 - 20 - 40);
+  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kJobOutput), 400 - 100 - 40);
   ledger.set_output_demand({}, kStartTime + 2 * DiskSpaceLedger::kReportDelay);
-  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kJobOutput), 400 - 20);
+  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kJobOutput), 400 - 100);
+}
+
+// Returns the most that each of workers 0 and 1 can write.
+uint64_t find_max_rewrite_size(const DiskSpaceLedger& ledger, const RewriteLimits& limits) {
+  uint64_t size = 0;
+  while (size < 1000 && !ledger.find_worker_without_space({{0, size + 1}, {1, size + 1}}, limits)) ++size;
+  return size;
+}
+
+TEST(DiskSpaceLedgerTest, RewritesOnASharedFileSystemLeaveSpaceForIngests) {
+  for (const auto& [free_bytes, requested_bytes, background_bytes] :
+       std::vector<std::array<uint64_t, 3>>{{400, 300, 150}, {120, 30, 10}, {40, 10, 0}}) {
+    SCOPED_TRACE(free_bytes);
+    DiskSpaceLedger ledger;
+    ledger.set_stored_bytes(0, 1000 - free_bytes);
+    ledger.set_reports(std::vector<DiskReport>{{0, {"host", 1}, free_bytes, 1000}, {1, {"host", 1}, free_bytes, 1000}},
+                       kStartTime);
+    const RewriteLimits limits = ledger.get_rewrite_limits(RewritePurpose::kRequested);
+    EXPECT_EQ(find_max_rewrite_size(ledger, limits), requested_bytes / 2);
+    EXPECT_EQ(find_max_rewrite_size(ledger, ledger.get_rewrite_limits(RewritePurpose::kBackground)),
+              background_bytes / 2);
+    EXPECT_EQ(find_max_rewrite_size(ledger, ledger.get_rewrite_limits(RewritePurpose::kRequired)), 1000);
+    ledger.reserve_copy(1, 8);
+    EXPECT_EQ(find_max_rewrite_size(ledger, limits), (requested_bytes - 8) / 2);
+    ledger.cancel_copy(1, 8);
+    EXPECT_EQ(find_max_rewrite_size(ledger, limits), requested_bytes / 2);
+    ledger.set_stored_bytes(1, 6);
+    EXPECT_EQ(find_max_rewrite_size(ledger, limits), (requested_bytes - 6) / 2);
+  }
 }
 
 TEST(DiskSpaceLedgerTest, FilesOfOtherProgramsDoNotStopRepair) {
@@ -55,7 +84,8 @@ TEST(DiskSpaceLedgerTest, ABatchGetsTheMedianFreeSpaceBesidePendingOutput) {
   EXPECT_EQ(get_free_bytes({.export_file_system_id = 2, .has_parts = true}), 210);
   EXPECT_EQ(get_free_bytes({.is_stored = true}), 300);
   EXPECT_EQ(get_free_bytes({.is_stored = true, .has_parts = true}), 200);
-  EXPECT_EQ(get_free_bytes({.is_stored = true, .may_use_reserve = true, .has_parts = true}), 205);
+  EXPECT_EQ(get_free_bytes({.is_stored = true, .rewrite_purpose = RewritePurpose::kRequired, .has_parts = true}), 205);
+  EXPECT_EQ(get_free_bytes({.is_stored = true, .rewrite_purpose = RewritePurpose::kRequested}), (620 - 62) / 2);
 }
 
 TEST(DiskSpaceLedgerTest, CopiesToASharedFileSystemKeepTheHeadroomDespiteLateReports) {

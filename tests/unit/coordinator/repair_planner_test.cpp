@@ -194,7 +194,27 @@ TEST(RepairPlannerTest, RepairAfterARackOutageLeavesHeadroom) {
 }
 
 TEST(RepairPlannerTest, ALongOutageTakesTheHeadroomOnlyIfAllSubstitutesFit) {
-  for (const uint32_t rack_count : {3U, 4U}) {
+  // The share of the remaining disks that all copies need.
+  for (const uint64_t required_percent : {93, 97, 105}) {
+    SCOPED_TRACE(required_percent);
+    ModelCluster cluster(12, 0);
+    cluster.add_groups(12, kGiB);
+    cluster.disk_bytes = cluster.get_max_stored_bytes() * 12 / 11 * 100 / required_percent;
+    cluster.set_state(0, WorkerState::kDown);
+    cluster.advance_time(15min);
+    const uint64_t early_bytes = cluster.get_max_stored_bytes();
+    EXPECT_GT(cluster.count_under_replicated(), 0);
+    cluster.skip_time(2h);
+    cluster.advance_time(20min);
+    if (required_percent < 95) {
+      EXPECT_THAT(cluster.list_up_holder_sets(), testing::Each(testing::SizeIs(3)));
+    }
+    EXPECT_LE(cluster.get_max_stored_bytes(), required_percent < 95 ? cluster.disk_bytes * 95 / 100 : early_bytes);
+  }
+}
+
+TEST(RepairPlannerTest, NoOutageOfARackTakesTheHeadroom) {
+  for (const uint32_t rack_count : {3U, 4U, 6U}) {
     // The share of the remaining disks that all copies need.
     for (const uint64_t required_percent : {93, 97, 105}) {
       SCOPED_TRACE(testing::Message() << rack_count << " racks, " << required_percent << "%");
@@ -203,14 +223,9 @@ TEST(RepairPlannerTest, ALongOutageTakesTheHeadroomOnlyIfAllSubstitutesFit) {
       cluster.disk_bytes = cluster.get_max_stored_bytes() * rack_count / (rack_count - 1) * 100 / required_percent;
       for (WorkerId id = 0; id < 12 / rack_count; ++id) cluster.set_state(id, WorkerState::kDown);
       cluster.advance_time(15min);
-      cluster.skip_time(24h - 30min);
-      cluster.advance_time(5min);
-      EXPECT_LE(cluster.get_max_stored_bytes(), cluster.disk_bytes * 90 / 100);
+      cluster.skip_time(30 * 24h);
       cluster.advance_time(20min);
-      if (required_percent < 95) {
-        EXPECT_THAT(cluster.list_up_holder_sets(), testing::Each(testing::SizeIs(3)));
-      }
-      EXPECT_LE(cluster.get_max_stored_bytes(), cluster.disk_bytes * (required_percent < 95 ? 95 : 90) / 100);
+      EXPECT_LE(cluster.get_max_stored_bytes(), cluster.disk_bytes * (rack_count == 3 ? 75 : 90) / 100);
     }
   }
 }
