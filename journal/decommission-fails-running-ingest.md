@@ -10,7 +10,8 @@ placements when a lease renewal shows another worker count. While an ingest runs
 the workers' reports. Waiting only if segments had been reported missed the newest ones.
 
 **Not covered.** A client that renews no lease in those 6 s but keeps writing can still fail, without storing anything.
-`test_drain_during_ingest.py` shows the discarded placements.
+`test_drain_during_ingest.py` shows the discarded placements, and has the expected failure `an_ingest_with_a_late_renewal_survives_a_decommission`:
+the client writes both copies between the end of the drain and the workers' removal.
 
 **Test.** `test_decommission.py`: `a_running_ingest_survives_the_removal_of_its_holders`. A finished drain now has made the copies,
 so `an_ingest_waits_for_the_copies_that_a_drain_has_started` checks that a draining worker's copy does not count for a commit.

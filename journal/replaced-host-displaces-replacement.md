@@ -21,4 +21,4 @@ the test then saw the replacement exit. Probes now bypass that cache, and any co
 **Test.** `test_a_replaced_host_that_returns_stops`. It replaces the original script, which expects `cluster up` to
 succeed on the old machine.
 
-The displacement between two checks has no test.
+`a_replaced_host_that_reconnects_does_not_displace_its_replacement` is an expected failure for the displacement between two checks.

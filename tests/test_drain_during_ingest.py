@@ -7,6 +7,7 @@ import pytest
 from support.cluster import wait_until
 from support.failpoint_gate import FailpointGate
 from support.http_api import send_request
+from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import assert_dataset_equals, finish_ingest, generate_rows, start_ingest
 from test_decommission import get_route, list_holders, request_drain
 
@@ -51,4 +52,33 @@ def test_a_leader_change_does_not_shorten_a_drain(start_cluster):
     assert time.monotonic() - start_time >= 6
     gate.release_thread()
     finish_ingest(cluster, ingest)
+    assert_dataset_equals(cluster, "t", [TABLE])
+
+
+@mark_open_bug("a worker whose drain has finished still accepts segments")
+def test_an_ingest_with_a_late_renewal_survives_a_decommission(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    drained_ids = cluster.list_process_ids("worker")
+    steps = ("renewal", "placement", "commit")
+    renewal_gate, placement_gate, commit_gate = (FailpointGate(cluster, f"ingest.before_{step}") for step in steps)
+    ingest = start_ingest(cluster, "t", TABLE)
+    placement_gate.wait_for_thread()
+    renewal_gate.wait_for_thread()
+    cluster.run_command("cluster", "up", "--workers", 4)
+    cluster.wait_until_healthy()
+    # The steps of `cluster decommission`, with the ingest's writes between the drain and the removal.
+    for worker_id in drained_ids:
+        request_drain(cluster, worker_id)
+    wait_until(lambda: all(request_drain(cluster, name)["is_finished"] for name in drained_ids), "the drains finish")
+    placement_gate.release_thread()
+    commit_gate.wait_for_thread()
+    for worker_id in drained_ids:
+        cluster.kill_process(worker_id)
+    for worker_id in drained_ids:
+        assert send_request(cluster, "delete", get_route(worker_id))[0] == 200
+    renewal_gate.release_thread()
+    commit_gate.release_thread()
+    result = cluster.finish_command(ingest, expected_status=None)
+    with raise_as_bug():
+        assert result.returncode == 0, result.stdout
     assert_dataset_equals(cluster, "t", [TABLE])
