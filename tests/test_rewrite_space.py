@@ -11,7 +11,7 @@ import pyarrow as pa
 import pytest
 from support.cluster import wait_until
 from support.commands import count_records, ingest_random_values, read_log, try_job, write_text
-from support.disks import get_mounted_directory, limit_free_space, mount_small_disks, start_on_small_disks
+from support.disks import fill_disk, get_mounted_directory, limit_free_space, mount_small_disks, start_on_small_disks
 from support.failpoint_gate import FailpointBarrier
 from support.open_bugs import poll_until
 from support.storage import configure_storage, generate_rows, ingest_rows, kill_workers, list_groups
@@ -146,6 +146,20 @@ def test_a_small_deletion_succeeds_beside_a_held_snapshot_within_the_headroom(st
     limit_free_space(cluster, 2 << 20)
     cluster.run_command("dataset", "delete", "t", "--where", "customer = 7")
     assert count_records(cluster, "t") == kept_count
+
+
+def test_one_full_disk_blocks_no_compaction(start_cluster):
+    cluster = start_on_small_disks(start_cluster, 3, 48 << 20)
+    for seed in range(8):
+        ingest_random_values(cluster, "t", 1000, seed=seed)
+    cluster.wait_until_healthy()
+    fill_disk(cluster, "worker-2", 100_000)
+    wait_until(lambda: are_free_sizes_reported(cluster), "the leader knows the full disk")
+    group_count = len(list_groups(cluster))
+    cluster.run_command("dataset", "compact", "t")
+    assert len(list_groups(cluster)) < group_count
+    cluster.run_command("dataset", "compact", "t", "--net")
+    assert count_records(cluster, "t") == 8000
 
 
 @pytest.mark.parametrize(

@@ -174,14 +174,14 @@ WorkerSizes GroupRewriter::estimate_remaining_writes(const Step& step) {
     return {};
   }
   WorkerList targets = holders;
-  // Full workers are the last choice, as in choose_writer.
+  // A full worker is a writer only as the last choice, and the commit waits for no further copy on one.
   for (const bool is_selective : {true, false}) {
     const auto is_usable = [&](const StorageWorker& worker) {
       return worker.is_keeping_copies() && !replicas.is_backing_off(worker) &&
              (!is_selective || worker.has_free_space());
     };
-    targets =
-        replicas.choose_workers(step.placement.copyset_index, {}, step.placement.replica_count, is_usable, targets);
+    const size_t count = is_selective ? step.placement.replica_count : kAcknowledgedCopyCount;
+    targets = replicas.choose_workers(step.placement.copyset_index, {}, count, is_usable, targets);
   }
   for (const WorkerId target : targets | std::views::drop(holders.size())) sizes[target] = size;
   return sizes;
@@ -201,6 +201,7 @@ bool GroupRewriter::try_book_space(Step& step) {
     }
   }
   step.is_blocked = full_worker.has_value();
+  step.is_booked = !step.is_blocked;
   if (!full_worker) {
     set_booked_sizes(step, std::move(sizes));
     return true;
@@ -387,7 +388,7 @@ bool GroupRewriter::advance_steps() {
   services_.catalog.check_serving();
   // The steps book their space before any of them starts, so that a change that cannot fit writes nothing.
   for (Step& step : steps_) {
-    if (step.state == StepState::kWaiting && (step.is_blocked || step.booked_sizes.empty())) try_book_space(step);
+    if (step.state == StepState::kWaiting && !step.is_booked) try_book_space(step);
   }
   drop_blocked_merges();
   if (steps_.empty() && staged_groups_.empty()) return true;

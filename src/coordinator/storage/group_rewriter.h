@@ -70,7 +70,8 @@ class GroupRewriter {
     bool was_finished = false;
     bool has_found_full_disk = false;
     bool is_merge = false;
-    bool has_unhealthy_input = false;                             // Of a merge of segments.
+    bool has_unhealthy_input = false;  // Of a merge of segments.
+    bool is_booked = false;
     bool is_blocked = false;                                      // Its remaining copies do not fit within `limits_`.
     WorkerSizes booked_sizes;                                     // Of the copies that are not written yet.
     std::vector<std::shared_ptr<const StorageAttempt>> attempts;  // An assembly has one on each replica.
