@@ -12,4 +12,4 @@
 
 **Test.** `absent_disks: a_worker_whose_failed_disk_has_the_last_copies_is_not_removed`, which now delays the inventory.
 
-**Open.** The disk can still [return during an inventory](disk-returns-during-inventory.md).
+**Superseded.** The disk could still [return during an inventory](disk-returns-during-inventory.md), whose fix replaces this one.

@@ -194,8 +194,8 @@ def test_lost_shards_are_discarded_once_their_disks_are_replaced(start_cluster):
     wait_until(lambda: "index_shard_discarded" in read_coordinator_log(cluster), "a lost shard is discarded")
 
 
-def test_a_worker_whose_failed_disk_has_the_last_copies_is_not_removed(start_cluster):
-    cluster = start_cluster(3, options=TWO_DISKS)
+def store_only_copies(cluster):
+    """Ingest tables whose only copies are on disk-1 of worker-0, and stop the cluster. Return the tables."""
     tables = ingest_tables(cluster, 4)
     cluster.wait_until_healthy()
     cluster.stop_cluster()
@@ -205,6 +205,13 @@ def test_a_worker_whose_failed_disk_has_the_last_copies_is_not_removed(start_clu
     directory = cluster.get_data_directory("worker-0")
     for path in directory.glob("disk-0/segments/*"):
         path.rename(directory / "disk-1/segments" / path.name)
+    return tables
+
+
+def test_a_worker_whose_failed_disk_has_the_last_copies_is_not_removed(start_cluster):
+    cluster = start_cluster(3, options=TWO_DISKS)
+    tables = store_only_copies(cluster)
+    directory = cluster.get_data_directory("worker-0")
     with contextlib.ExitStack() as stack:
         with hide_data_directory(cluster, "worker-0", "disk-1"):
             cluster.run_command("cluster", "up")
@@ -217,6 +224,42 @@ def test_a_worker_whose_failed_disk_has_the_last_copies_is_not_removed(start_clu
             stack.enter_context(inject_system_call_fault(cluster, "worker-0", "getdents64", "delay_enter=1s", paths))
         cluster.finish_command(process)
     assert_dataset_equals(cluster, "t", tables)
+
+
+def test_a_disk_that_returns_during_an_inventory_keeps_its_worker(start_cluster):
+    cluster = start_cluster(3, options=TWO_DISKS)
+    tables = store_only_copies(cluster)
+    paths = [cluster.get_data_directory("worker-0") / "disk-0/segments"]
+    with contextlib.ExitStack() as stack:
+        with hide_data_directory(cluster, "worker-0", "disk-1"):
+            cluster.run_command("cluster", "up")
+            wait_for_disk(cluster, "disk-1", state="failed")
+            process = cluster.start_command("cluster", "decommission", "worker-0")
+            wait_until(lambda: cluster.get_process("worker-0")["is_draining"], "the drain starts")
+            stack.enter_context(
+                inject_system_call_fault(cluster, "worker-0", "getdents64", "delay_enter=2500ms", paths)
+            )
+            cluster.kill_process("coordinator-0")
+            cluster.start_process("coordinator-0")
+            wait_for_disk(cluster, "disk-1", state="failed")  # The response to this report starts the inventory.
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(timeout=12)
+    cluster.finish_command(process)
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_a_decommission_waits_until_segments_without_a_copy_are_removed(start_cluster):
+    """No report shows these copies, and no disk has failed."""
+    cluster = start_cluster(3, options=TWO_DISKS)
+    store_only_copies(cluster)
+    for path in cluster.get_data_directory("worker-0").glob("disk-1/segments/*"):
+        path.rename(path.parents[1] / "quarantine" / path.name)
+    cluster.run_command("cluster", "up")
+    process = cluster.start_command("cluster", "decommission", "worker-0")
+    with pytest.raises(subprocess.TimeoutExpired):
+        process.wait(timeout=8)
+    cluster.run_command("dataset", "drop", "t")
+    assert "segments have no copy that is up" in cluster.finish_command(process).stderr
 
 
 def test_a_partial_copy_moves_to_a_disk_with_space_for_its_group(start_cluster):

@@ -15,6 +15,7 @@ from support.storage import (
     list_segment_files,
     wait_for_copies,
 )
+from test_rollback_witnesses import start_loaded_cluster
 
 from bench.oracle import FLOW_SCHEMA
 
@@ -67,3 +68,21 @@ def test_a_resumed_sort_keeps_its_parts_beyond_the_orphan_grace_period(start_clu
     output_directory = cluster.create_path()
     cluster.run_command("export", report["jobs"][0]["job_id"], "--output", output_directory / job["name"])
     cluster.oracle.check_batch([job], report, output_directory)
+
+
+def test_very_short_leader_terms_do_not_postpone_a_repair(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 4)
+    configure_storage(cluster, repair_grace_seconds=8)
+    worker_ids = cluster.list_process_ids("worker")
+    failed_id = next(worker_id for worker_id in worker_ids if list_segment_files(cluster, worker_id))
+    worker_ids.remove(failed_id)
+    kill_workers(cluster, [failed_id])
+    for _ in range(16):
+        time.sleep(2.5)
+        copy_counts = list(count_copies(cluster, worker_ids).values())
+        if copy_counts == [3]:
+            break
+        cluster.kill_process("coordinator-0")
+        cluster.start_process("coordinator-0")
+        cluster.wait_for_leader()
+    assert copy_counts == [3]

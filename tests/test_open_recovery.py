@@ -1,12 +1,10 @@
 """Open bugs of rollbacks, recoveries, upgrades and sudden failures."""
 
-import time
-
 import pytest
 from faults.network import IsolatedCluster, format_set, has_network_namespaces
 from support.commands import ingest_values, try_command, try_finish_command
 from support.open_bugs import mark_open_bug, raise_as_bug
-from support.storage import configure_storage, count_copies, ingest_rows, kill_workers, list_segment_files, start_ingest
+from support.storage import ingest_rows, start_ingest
 from test_catalog_recovery import CONTROL_PLANE, list_worker_ids, start_processes
 from test_rollback_witnesses import TABLES, start_loaded_cluster
 from test_rolling_upgrade import NEW, restart_processes
@@ -70,24 +68,6 @@ def test_a_job_ends_while_only_the_leader_is_upgraded(start_cluster):
     result = try_finish_command(process, 15)
     with raise_as_bug():
         assert result.returncode >= 0, result.stderr
-
-
-@mark_open_bug("a leader adds to the duration of an outage only after its first 5 s", is_strict=False)
-def test_very_short_leader_terms_do_not_postpone_a_repair(start_cluster):
-    cluster = start_loaded_cluster(start_cluster, 4)
-    configure_storage(cluster, repair_grace_seconds=8)
-    worker_ids = cluster.list_process_ids("worker")
-    failed_id = next(worker_id for worker_id in worker_ids if list_segment_files(cluster, worker_id))
-    worker_ids.remove(failed_id)
-    kill_workers(cluster, [failed_id])
-    for _ in range(8):
-        time.sleep(2.5)
-        cluster.kill_process("coordinator-0")
-        cluster.start_process("coordinator-0")
-        cluster.wait_for_leader()
-    copy_counts = list(count_copies(cluster, worker_ids).values())
-    with raise_as_bug():
-        assert copy_counts == [3]
 
 
 @pytest.mark.skipif(not has_network_namespaces(), reason="needs network namespaces and nftables")

@@ -254,7 +254,9 @@ void Membership::update_down_durations() {
     outage_write_time_ = now + std::clamp<Clock::duration>((now - start_time_) / 8, kMinInterval, kMaxInterval);
   for (auto& [id, entry] : entries_) {
     const auto duration = std::chrono::duration_cast<Duration>(now - entry.state_time);
-    if (entry.state != WorkerState::kDown || duration < kMinDownDuration) continue;
+    // An outage that began before this term continues at once, or a series of short terms would add nothing.
+    const Duration min_duration = contacted_ids_.contains(id) ? kMinDownDuration : kMinInterval;
+    if (entry.state != WorkerState::kDown || duration < min_duration) continue;
     // The standbys need the start of an outage at once.
     if (!is_due && entry.stored_down_duration != entry.inherited_down_duration) continue;
     entry.stored_down_duration = entry.inherited_down_duration + duration;

@@ -33,7 +33,7 @@ struct WorkerInfo {
   uint64_t heartbeat_count = 0;  // That this leader has received.
 };
 
-// Returns each member's WorkerInfo::stored_down_duration, which is 0 unless it has been down for about 3 s.
+// Returns each member's WorkerInfo::stored_down_duration, which is 0 unless it has been down for 1 to 3 s.
 std::map<WorkerId, Duration> read_down_durations(MetadataReader& reader);
 
 // The workers that have joined and were not removed, and their liveness. WorkerRegistry keeps it consistent with the

@@ -155,17 +155,27 @@ void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers
                    const ProgressCallback& show_progress) {
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     uint64_t segment_count = 0;
+    uint64_t unavailable_count = 0;
     bool is_finished = true;
     bool is_needed_by_jobs = false;
     for (const ProcessEntry& worker : workers) {
       const Json state = call_worker_route(cluster, "POST", worker, "/drain");
       segment_count += state.value("remaining_segment_count", uint64_t{0});
+      unavailable_count = state.value("unavailable_segment_count", uint64_t{0});
       is_needed_by_jobs |= state.value("is_needed_by_jobs", false);
       is_finished &= state.at("is_finished").get<bool>();
     }
     if (is_finished) return;
-    show_progress(format_text("{} segments remain to be moved{}", segment_count,
-                              is_needed_by_jobs ? "; a job without a spare round must end or be cancelled" : ""));
+    std::string progress = format_text("{} segments remain to be moved", segment_count);
+    if (unavailable_count > 0) {
+      progress += format_text(
+          "; {} segments have no copy that is up: start their workers and mount their disks, or remove their ingests "
+          "or "
+          "batches",
+          unavailable_count);
+    }
+    if (is_needed_by_jobs) progress += "; a job without a spare round must end or be cancelled";
+    show_progress(progress);
   }
 }
 

@@ -31,6 +31,7 @@ void PlacementService::refresh_workers() {
   if (version == membership_version_ && Clock::now() - refresh_time_ < kRefreshInterval) return;
   membership_version_ = version;
   refresh_time_ = Clock::now();
+  replicas_.set_repair_grace(std::chrono::seconds(catalog_.get_catalog().settings.repair_grace_seconds));
   replicas_.set_members(membership_.list_workers());
   is_table_outdated_ = true;
 }

@@ -25,7 +25,7 @@ constexpr Duration kInventoryTimeout = 10s;
 bool StorageWorker::has_free_space() const { return !info.load.is_disk_full(); }
 
 bool StorageWorker::has_failed_disk() const {
-  return had_failed_disk || std::ranges::contains(disks, DiskState::kFailed, &DiskStatus::state);
+  return std::ranges::contains(disks, DiskState::kFailed, &DiskStatus::state);
 }
 
 StorageWorker& ReplicaMap::get_worker(WorkerId id) {
@@ -119,6 +119,7 @@ bool ReplicaMap::is_down_for(const StorageWorker& worker, Duration duration) con
 }
 
 bool ReplicaMap::is_unavailable_for(const StorageWorker& worker, Duration duration) const {
+  if (worker.info.inherited_down_duration > std::max(duration, max_awaited_down_duration_)) return true;
   // A worker that has returned during a leader change needs time to report.
   const Duration remaining_duration =
       std::max(duration - worker.info.inherited_down_duration, std::min(duration, kWorkerReportTimeout));
@@ -130,7 +131,10 @@ bool ReplicaMap::is_inventory_pending() const {
   return get_leader_age() < kWorkerReportTimeout &&
          std::ranges::any_of(
              workers_ | std::views::values,
-             [](const StorageWorker& worker) { return worker.is_member && !worker.is_up; });
+             [&](const StorageWorker& worker) {
+               return worker.is_member && !worker.is_up &&
+                      worker.info.inherited_down_duration <= max_awaited_down_duration_;
+             });
 }
 
 void ReplicaMap::record_task_outcome(StorageWorker& worker, bool has_failed) {

@@ -54,7 +54,6 @@ struct StorageWorker {
   uint64_t incarnation = 0;            // Of its last request; 0 until it has called this leader.
   bool is_reconciled = false;          // `incarnation` has completed an inventory.
   bool was_reconciled = false;         // Any incarnation has, so this leader knows what the worker holds.
-  bool had_failed_disk = false;        // Since its last complete inventory. A disk's return precedes its files.
   bool is_up = false;                  // It is a member, and `incarnation` is reconciled and sends heartbeats.
   Clock::time_point unavailable_time;  // When it ceased to be up, or this leader first knew of it.
   uint64_t reported_change_count = 0;  // Of `incarnation`; see SyncStorageRequest.
@@ -101,6 +100,8 @@ class ReplicaMap {
 
   // Replaces the members and their states. `members` ascend by ID.
   void set_members(std::vector<WorkerInfo> members);
+  // A new leader does not wait for the report of a worker that earlier leaders have seen down for longer than `grace`.
+  void set_repair_grace(Duration grace) { max_awaited_down_duration_ = std::max(grace, kWorkerReportTimeout); }
   void set_incarnation(WorkerId id, uint64_t incarnation);
   void mark_reconciled(WorkerId id);
   std::map<WorkerId, StorageWorker>& get_workers() { return workers_; }
@@ -207,6 +208,7 @@ class ReplicaMap {
 
   std::function<Clock::time_point()> clock_;
   Clock::time_point start_time_ = clock_();
+  Duration max_awaited_down_duration_ = Duration::max();
   std::map<WorkerId, StorageWorker> workers_;
   boost::unordered_flat_map<WorkerId, StorageWorker*> workers_by_id_;
   std::vector<WorkerId> fallback_order_;

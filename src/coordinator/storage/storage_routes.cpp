@@ -138,6 +138,7 @@ StorageRoutes::StorageRoutes(HttpServer& server, CatalogService& catalog, Replic
     const bool is_needed_by_jobs = operations.get_gateway().has_irreplaceable_attempts(worker);
     return Json{{"is_finished", progress.is_finished && !is_needed_by_jobs},
                 {"remaining_segment_count", progress.remaining_segment_count},
+                {"unavailable_segment_count", progress.unavailable_segment_count},
                 {"is_needed_by_jobs", is_needed_by_jobs}};
   });
   server.add_json_route("DELETE", "/v1/workers/{index}/drain", [&](const HttpRequest& request, const Json&) {

@@ -72,9 +72,10 @@ WorkerRegistry::DependentSegments WorkerRegistry::count_dependent_segments(Worke
   };
   DependentSegments segments;
   for (const auto& [group_id, group] : replicas_.get_groups()) {
-    // What a worker holds is unknown until it has reported to this leader, and so is what a failed disk holds.
-    const bool may_hold_group = !worker.was_reconciled || worker.groups.contains(group_id) ||
-                                (worker.has_failed_disk() && replicas_.count_up_copies(group) == 0);
+    // No report proves that the worker lacks a copy: a disk can be absent for any part of an inventory. So only a copy
+    // that is up on another worker shows that the last one is not here.
+    const bool may_hold_group =
+        !worker.was_reconciled || worker.groups.contains(group_id) || replicas_.count_up_copies(group) == 0;
     if (!may_hold_group || replicas_.is_replicated(group, is_other_keeper) || is_on_all_live_machines(group)) continue;
     segments.count += group.member_count;
     if (replicas_.count_distinct(group.holders, &StorageWorker::machine, is_other_keeper) == 0) {
@@ -155,7 +156,8 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id, std::string_view token_n
       (catalog_.wait_until_recorded(lock, catalog.recorder_change_index) ||
        (is_recorder_replaced(id) && replicas_.is_down_for(replicas_.get_worker(id), kRecorderTimeout)));
   const size_t segment_count = count_dependent_segments(id).count;
-  return {segment_count == 0 && are_records_moved && !may_receive_segments, segment_count};
+  return {segment_count == 0 && are_records_moved && !may_receive_segments, segment_count,
+          replicas_.count_segments(GroupHealth::kUnavailable)};
 }
 
 void WorkerRegistry::remove_worker(WorkerId id, bool is_configured, std::string_view token_name) {

@@ -8,6 +8,7 @@ namespace tercet {
 struct DrainProgress {
   bool is_finished = false;
   size_t remaining_segment_count = 0;
+  uint64_t unavailable_segment_count = 0;  // Of the whole cluster: no copy is up.
 };
 
 // Stores the members and the removed workers in the catalog, so that both survive `cluster recover`, and decommissions

@@ -62,7 +62,6 @@ void WorkerSync::handle_request(const SyncStorageRequest& request, const Respond
     replicas_.set_incarnation(request.worker, request.incarnation);
     session = {.disk_set_version = request.disk_set_version};
   }
-  worker.had_failed_disk = worker.has_failed_disk();
   worker.disks = request.disks;
   session.request_number = request.request_number;
   session.partial_commit_log = request.partial_commit_log;
@@ -91,7 +90,6 @@ void WorkerSync::apply_reports(const SyncStorageRequest& request, StorageWorker&
     for (const GroupId id : std::exchange(session.unconfirmed_groups, {})) replicas_.remove_holder(id, request.worker);
     session.inventory_id = 0;
     session.inventory_time = Clock::now();
-    worker.had_failed_disk = false;
     replicas_.mark_reconciled(request.worker);
     membership_.mark_reconciled(request.worker, request.incarnation);
     catalog_.notify_progress();
