@@ -7,7 +7,6 @@ import subprocess
 import pytest
 from support.clocks import restart_with_adjustable_clock
 from support.cluster import wait_until
-from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
 from test_several_disks import ingest_tables
 
@@ -150,20 +149,6 @@ def test_a_clock_that_was_ahead_does_not_supersede_the_current_disk(two_disk_clu
     assert count_recovered_records(cluster) == 30
 
 
-@mark_open_bug("a worker whose current disk has failed counts as having reported its commit records")
-def test_recovery_without_force_keeps_the_records_of_failed_disks(two_disk_cluster):
-    cluster = two_disk_cluster
-    cluster.stop_cluster()
-    with start_without_disks(cluster, 0):
-        ingest_batch(cluster, seed=1)
-    erase_metadata(cluster)
-    with start_without_disks(cluster, 1):
-        cluster.run_command("cluster", "recover", expected_status=None)
-    record_count = count_recovered_records(cluster)
-    with raise_as_bug():
-        assert record_count == 20
-
-
 def test_a_copy_of_a_failed_disk_does_not_supersede_a_replaced_one(two_disk_cluster):
     cluster = two_disk_cluster
     detach_disks(cluster, 1)
@@ -176,3 +161,27 @@ def test_a_copy_of_a_failed_disk_does_not_supersede_a_replaced_one(two_disk_clus
     attach_disks(cluster, 0, [copy_directory(cluster, directory) for directory in failed_disks])
     erase_metadata(cluster)
     assert count_recovered_records(cluster) == 20
+
+
+def test_recovery_without_force_keeps_the_records_of_failed_disks(two_disk_cluster):
+    cluster = two_disk_cluster
+    cluster.stop_cluster()
+    with start_without_disks(cluster, 0):
+        ingest_batch(cluster, seed=1)
+    erase_metadata(cluster)
+    with start_without_disks(cluster, 1):
+        assert "with all their disks" in cluster.run_command("cluster", "recover", expected_status=1).stderr
+    assert count_recovered_records(cluster) == 20
+
+
+@pytest.mark.parametrize(("disk_count", "options"), [(2, ["--force"]), (4, [])])
+def test_recovery_proceeds_with_a_failed_disk_that_has_a_mirror_or_is_given_up(start_cluster, disk_count, options):
+    cluster = start_cluster(2, options=["--disks", disk_count])
+    ingest_batch(cluster, seed=0)
+    cluster.wait_until_healthy()
+    wait_for_equal_records(cluster)
+    cluster.stop_cluster()
+    erase_metadata(cluster)
+    with start_without_disks(cluster, 1):
+        assert cluster.run_json("cluster", "recover", *options)["was_rebuilt"] is True
+    assert count_recovered_records(cluster) == 10

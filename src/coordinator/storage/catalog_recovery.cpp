@@ -28,11 +28,14 @@ void check_complete(const DatasetCatalog& current, ReplicaMap& replicas, const D
                 newest_position.sequence, recovered.position.sequence);
   }
   // What destroyed etcd's state can have rolled back a recorder too, so none may be missing.
-  const std::string missing = describe_missing_witnesses(recovered, replicas, configured_names);
+  // The new generation supersedes whatever a failed disk returns with.
+  const std::string missing =
+      describe_missing_witnesses(recovered, replicas, configured_names, /*are_failed_disks_awaited=*/true);
   if (!missing.empty()) {
     throw_error(ErrorCode::kConflict,
-                "{} may hold commit records after sequence={}; start them, or pass --force to give those up", missing,
-                recovered.position.sequence);
+                "{} may hold commit records after sequence={}; start them with all their disks, or pass --force to "
+                "give those up",
+                missing, recovered.position.sequence);
   }
   if (const uint64_t change_count = current.count_forked_changes(recovered); change_count > 0) {
     throw_error(ErrorCode::kConflict,

@@ -209,7 +209,10 @@ uint64_t find_witnessed_index(const DatasetCatalog& catalog, ReplicaMap& replica
 }
 
 std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap& replicas,
-                                       const std::set<std::string>& configured_names) {
+                                       const std::set<std::string>& configured_names, bool are_failed_disks_awaited) {
+  const auto has_reported = [&](const StorageWorker& worker) {
+    return are_failed_disks_awaited && worker.has_failed_disk() ? has_history(worker) : worker.has_reported();
+  };
   // The configuration can be older than a removal.
   std::set<std::string> required_names = configured_names;
   for (const WorkerId id : catalog.removed_workers) required_names.erase(format_text("worker-{}", id));
@@ -218,7 +221,7 @@ std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap
   for (const std::vector<WorkerId>& ids : {catalog.recorders.ids, catalog.recorders.previous_ids}) {
     std::string names;
     for (const WorkerId id : ids) {
-      if (catalog.removed_workers.contains(id) || replicas.get_worker(id).has_reported()) continue;
+      if (catalog.removed_workers.contains(id) || has_reported(replicas.get_worker(id))) continue;
       names += format_text("{}worker-{}", names.empty() ? "" : ", ", id);
     }
     if (!names.empty()) return names;
@@ -232,7 +235,7 @@ std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap
   const auto describe_missing_members = [&](size_t worker_count, size_t old_disk_count,
                                             auto is_counted) -> std::string {
     const size_t reported_count = count_members(
-        replicas, [&](const StorageWorker& worker) { return worker.has_reported() && is_counted(worker); });
+        replicas, [&](const StorageWorker& worker) { return has_reported(worker) && is_counted(worker); });
     const size_t witness_count =
         count_members(replicas, [&](const StorageWorker& worker) { return has_history(worker) && is_counted(worker); });
     if (reported_count >= worker_count) return "";

@@ -32,7 +32,9 @@ uint64_t find_witnessed_index(const DatasetCatalog& catalog, ReplicaMap& replica
 
 // Names the workers that have yet to report to this leader and may know of a change that `catalog` lacks. Returns ""
 // if there is none. `configured_names` are the workers of the configuration, which can be newer than `catalog`.
+// With `are_failed_disks_awaited`, a worker whose last state may be only on its failed disks has not reported.
 std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap& replicas,
-                                       const std::set<std::string>& configured_names);
+                                       const std::set<std::string>& configured_names,
+                                       bool are_failed_disks_awaited = false);
 
 }  // namespace tercet
