@@ -1,6 +1,7 @@
 #include "storage/segment_store.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <boost/scope/scope_fail.hpp>
 #include <charconv>
@@ -44,16 +45,28 @@ std::optional<uint64_t> parse_stored_name(const std::string& name, std::string_v
   return name == format_stored_name(id, suffix) ? std::optional(id) : std::nullopt;
 }
 
+bool try_write_unless_read_only(const Path& directory, const std::function<void()>& write) try {
+  write();
+  return true;
+} catch (const std::exception&) {
+  if (access(directory.c_str(), W_OK) == 0 || (errno != EROFS && errno != EACCES)) throw;
+  return false;
+}
+
+void sync_unless_read_only(const Path& directory) {
+  try_write_unless_read_only(directory, [&] { sync_directory(directory); });
+}
+
 SegmentStore::SegmentStore(const Path& data_directory, Verifier verifier)
     : verifier_(std::move(verifier)),
       segment_directory_(data_directory / "segments"),
       incoming_directory_(data_directory / "incoming"),
       quarantine_directory_(data_directory / "quarantine") {
-  fs::remove_all(incoming_directory_);
+  try_write_unless_read_only(data_directory, [&] { fs::remove_all(incoming_directory_); });
   for (const Path& directory : {segment_directory_, incoming_directory_, quarantine_directory_}) {
     fs::create_directories(directory);
   }
-  sync_directory(data_directory);  // A segment's fsync does not cover the name of segments/.
+  sync_unless_read_only(data_directory);  // A segment's fsync does not cover the name of segments/.
   open_segment_directory_ = File::open_for_reading(segment_directory_);
 }
 
@@ -197,7 +210,7 @@ std::vector<ReplicaReport> SegmentStore::read_listing(fs::directory_iterator& li
     files.push_back(error || is_failed_file(listing->path()) ? ReplicaReport{.id = *id, .is_partial = true}
                                                              : ReplicaReport{*id, std::max<uint64_t>(size, 1)});
   }
-  if (!files.empty()) sync_directory(segment_directory_);
+  if (!files.empty()) sync_unless_read_only(segment_directory_);
   return files;
 }
 

@@ -26,6 +26,10 @@ enum class FileHealth : uint8_t {
 // Returns "0123456789abcdef" followed by `suffix`.
 std::string format_stored_name(uint64_t id, std::string_view suffix = ".segment");
 std::optional<uint64_t> parse_stored_name(const std::string& name, std::string_view suffix = ".segment");
+// Calls `write`, and returns false if it has failed and `directory` refuses writes. The files of a read-only disk can
+// be read without the cleanups and fsyncs that otherwise precede that.
+bool try_write_unless_read_only(const Path& directory, const std::function<void()>& write);
+void sync_unless_read_only(const Path& directory);
 
 // A worker's files that are groups by themselves. A file is written under incoming/, and gets its name in segments/
 // only when it is verified and durable. Unknown and damaged files go to quarantine/. Thread-safe.

@@ -63,9 +63,9 @@ class Inventory {
     while (!is_complete() && copies.size() < kFilesPerRequest) {
       const Disk& disk = *remaining_disks_.back();
       if (listing_ == std::filesystem::directory_iterator()) listing_ = disk.store.open_listing();
-      copies.append_range(disk.store.read_listing(listing_, kFilesPerRequest - copies.size()));
+      copies.append_range(disk.mask_hidden_copies(disk.store.read_listing(listing_, kFilesPerRequest - copies.size())));
       if (listing_ != std::filesystem::directory_iterator()) break;
-      copies.append_range(disk.groups.list_groups());
+      copies.append_range(disk.mask_hidden_copies(disk.groups.list_groups()));
       remaining_disks_.pop_back();
     }
     return copies;
@@ -92,7 +92,8 @@ struct StorageNode::State {
   std::shared_ptr<Disk> find_incoming_disk(const WriteSegmentRequest& request) const;
   ReplicaReceipt write_chunk(const WriteSegmentRequest& request, ByteSpan payload);
   void add_handlers(RpcServer& server);
-  void delete_groups(std::span<const GroupDeletion> deletions);
+  // Returns false if one has failed.
+  bool delete_groups(std::span<const GroupDeletion> deletions);
   void run_sync_loop(const std::stop_token& stop_token);
   bool apply_response(const SyncStorageRequest::Response& response);
   void run_task_loop(const std::stop_token& stop_token);
@@ -194,12 +195,14 @@ void StorageNode::State::add_handlers(RpcServer& server) {
       });
 }
 
-void StorageNode::State::delete_groups(std::span<const GroupDeletion> deletions) {
+bool StorageNode::State::delete_groups(std::span<const GroupDeletion> deletions) {
   const Clock::time_point deadline = Clock::now() + kMaxDeletionTime;
+  bool has_succeeded = true;
   for (const auto [id, is_orphan] : deletions) {
-    replicas.remove_group(id, is_orphan);
-    if (Clock::now() > deadline) return;
+    has_succeeded &= try_local_operation("delete_segments", [&] { replicas.remove_group(id, is_orphan); });
+    if (Clock::now() > deadline) break;
   }
+  return has_succeeded;
 }
 
 // Returns false if a local operation failed. The leader repeats whatever the next request does not confirm.
@@ -207,20 +210,18 @@ bool StorageNode::State::apply_response(const SyncStorageRequest::Response& resp
   bool is_applied = try_local_operation("write_commit_records", [&] {
     if (response.chunk) commit_log.append_chunk(*response.chunk);
   });
-  is_applied &= try_local_operation("delete_segments", [&] {
-    delete_groups(response.deletions);
-    if (response.quarantine_seconds == 0 || Clock::now() - cleanup_time < kCleanupInterval) return;
+  is_applied &= delete_groups(response.deletions);
+  if (response.quarantine_seconds != 0 && Clock::now() - cleanup_time >= kCleanupInterval) {
     cleanup_time = Clock::now();
     try_on_disks("delete_stale_files",
                  [&](Disk& disk) { disk.store.delete_stale_files(std::chrono::seconds(response.quarantine_seconds)); });
-  });
+  }
+  try_on_disks("resume_deferred_writes", &Disk::resume_deferred_writes);
   is_applied &= try_local_operation("store_catalog_position", [&] {
     const HistoryPosition known = commit_log.get_known_position();
     const bool is_recovered = response.position.generation > known.generation;
-    for (const std::shared_ptr<Disk>& disk : is_recovered ? disks.list_disks() : DiskList()) {
-      disk->store.restore_quarantined_segments();
-      disk->groups.restore_quarantined_groups();
-    }
+    for (const std::shared_ptr<Disk>& disk : is_recovered ? disks.list_disks() : DiskList())
+      disk->restore_quarantined_copies();
     if (is_recovered || response.is_position_urgent || response.is_commit_log_obsolete ||
         (response.position.sequence > known.sequence && Clock::now() - position_write_time >= kPositionWriteInterval)) {
       position_write_time = Clock::now();

@@ -92,14 +92,23 @@ CommitLogStore::CommitLogStore(const Path& data_directory)
       known_position_(read_record<HistoryPosition>(position_path_)),
       position_origin_(read_file_origin(position_path_)) {
   if (read_file_origin(data_directory / kAppendTagName) == FileOrigin::kCopied) position_origin_ = FileOrigin::kCopied;
-  std::filesystem::remove(partial_log_path_);
+  try_write_unless_read_only(data_directory, [&] { std::filesystem::remove(partial_log_path_); });
   if (!std::filesystem::exists(log_path_)) return;
-  log_.file = std::make_shared<File>(log_path_, O_RDWR);
+  log_.file = std::make_shared<File>(File::open_for_reading(log_path_));
+  is_log_read_only_ = true;
   log_.status.size = std::max(log_.file->get_size(), kStreamOffset) - kStreamOffset;
   discard_damaged_records();
+}
+
+void CommitLogStore::reopen_log() {
+  directory_.check_path();
+  const auto file = std::make_shared<File>(log_path_, O_RDWR);
+  file->set_size(kStreamOffset + log_.status.size);
   // The last process may have died between a write and its fsync.
-  log_.file->sync_data();
-  sync_directory(data_directory);
+  file->sync_data();
+  sync_directory(directory_.get_path());
+  log_.file = file;
+  is_log_read_only_ = false;
 }
 
 void CommitLogStore::verify_new_records(Copy& copy, bool is_gap_allowed) {
@@ -143,11 +152,13 @@ void CommitLogStore::discard_damaged_records() {
   if (const HistoryPosition& position = log_.status.position;
       copy.complete_size < log_.complete_size &&
       std::tie(position.generation, position.index) > std::tie(known_position_.generation, known_position_.index)) {
-    write_known_position(position);
+    if (!try_write_unless_read_only(directory_.get_path(), [&] { write_known_position(position); }))
+      known_position_ = position;
   }
   copy.status.size = copy.complete_size;
-  copy.file->set_size(kStreamOffset + copy.complete_size);
+  is_log_read_only_ |= copy.complete_size < log_.status.size;
   log_ = std::move(copy);
+  if (is_log_read_only_) try_write_unless_read_only(directory_.get_path(), [&] { reopen_log(); });
 }
 
 void CommitLogStore::describe_history(SyncStorageRequest& request) {
@@ -195,6 +206,7 @@ void CommitLogStore::append_chunk(const CommitLogChunk& chunk) {
   if (position_origin_ == FileOrigin::kUnknown) write_known_position(known_position_);
   if (position_origin_ != FileOrigin::kCopied) renew_append_tag();
   const bool is_replacement = chunk.checkpoint_hash != log_.status.checkpoint_hash;
+  if (!is_replacement && is_log_read_only_) reopen_log();
   Copy copy = is_replacement ? std::exchange(partial_log_, {}) : log_;
   if (is_replacement && chunk.offset == 0) {
     copy = {std::make_shared<File>(File::create_file(partial_log_path_)), {chunk.checkpoint_hash}};
@@ -222,6 +234,7 @@ void CommitLogStore::append_chunk(const CommitLogChunk& chunk) {
     sync_directory(log_path_.parent_path());
   }
   log_ = std::move(copy);
+  is_log_read_only_ = false;
   log_position_ = chunk.log_position;
   evaluate_failpoint("commit_record.after_write");
 }

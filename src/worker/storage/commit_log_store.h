@@ -41,6 +41,8 @@ class CommitLogStore {
   static void verify_new_records(Copy& copy, bool is_gap_allowed);
   // Verifies `log_` from its start, and truncates it before the first damaged or incomplete record.
   void discard_damaged_records();
+  // Makes `log_` writable, and its file durable and free of other bytes.
+  void reopen_log();
   void renew_append_tag() const;
   void write_known_position(const HistoryPosition& position);
 
@@ -54,6 +56,7 @@ class CommitLogStore {
   ReservedSpace reserved_space_;
   std::optional<Clock::time_point> append_failure_time_;
   Copy log_;
+  bool is_log_read_only_ = false;  // Until reopen_log succeeds.
   Copy partial_log_;
   LogPosition log_position_;
   HistoryPosition known_position_;

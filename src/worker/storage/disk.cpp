@@ -30,7 +30,7 @@ Disk::Disk(const Path& directory)
       store(directory, verify_stored_file),
       identity_file_(File::open_for_reading(directory / "identity")) {
   std::filesystem::create_directories(scratch_directory);
-  sync_directory(directory);
+  sync_unless_read_only(directory);
   for (const char* name : {"segments", "groups"}) directories_.push_back(File::open_for_reading(directory / name));
 }
 
@@ -64,6 +64,7 @@ uint64_t Disk::get_device() const {
 }
 
 ReplicaReport Disk::describe_copy(GroupId id) const {
+  if (const std::scoped_lock lock(mutex_); hidden_ids_.contains(id)) return {.id = id};
   if (const std::optional<ReplicaReport> group = groups.find_group(id)) return *group;
   const Path path = store.get_segment_path(id);
   std::error_code error;
@@ -99,11 +100,58 @@ void Disk::delete_scratch_files() const {
 }
 
 void Disk::remove_copy(GroupId id, bool is_quarantined) {
-  if (groups.has_group(id)) {
-    is_quarantined ? groups.quarantine_group(id) : groups.delete_group(id);
-  } else {
-    is_quarantined ? store.quarantine_segment(id) : store.delete_segment(id);
+  const auto remove_files = [&] {
+    if (groups.has_group(id)) {
+      is_quarantined ? groups.quarantine_group(id) : groups.delete_group(id);
+    } else {
+      is_quarantined ? store.quarantine_segment(id) : store.delete_segment(id);
+    }
+  };
+  if (try_write_unless_read_only(scratch_directory, remove_files)) return;
+  const std::scoped_lock lock(mutex_);
+  hidden_ids_.insert(id);
+  changed_ids_.insert(id);
+}
+
+void Disk::reveal_copy(GroupId id) {
+  const std::scoped_lock lock(mutex_);
+  if (hidden_ids_.erase(id) > 0) changed_ids_.insert(id);
+}
+
+void Disk::reveal_copies() {
+  const std::scoped_lock lock(mutex_);
+  changed_ids_.merge(std::exchange(hidden_ids_, {}));
+}
+
+std::vector<ReplicaReport> Disk::mask_hidden_copies(std::vector<ReplicaReport> reports) const {
+  const std::scoped_lock lock(mutex_);
+  for (ReplicaReport& report : reports) {
+    if (hidden_ids_.contains(report.id)) report = {.id = report.id};
   }
+  return reports;
+}
+
+std::vector<ReplicaReport> Disk::take_changes() {
+  std::vector<ReplicaReport> changes = store.take_changes(SIZE_MAX);
+  changes.append_range(groups.take_changes());
+  std::unique_lock lock(mutex_);
+  const std::set<GroupId> ids = std::exchange(changed_ids_, {});
+  lock.unlock();
+  for (const GroupId id : ids) changes.push_back(describe_copy(id));
+  return mask_hidden_copies(std::move(changes));
+}
+
+void Disk::restore_quarantined_copies() {
+  reveal_copies();
+  is_restore_deferred_ = !try_write_unless_read_only(scratch_directory, [&] {
+    store.restore_quarantined_segments();
+    groups.restore_quarantined_groups();
+  });
+}
+
+void Disk::resume_deferred_writes() {
+  if (const std::scoped_lock lock(mutex_); hidden_ids_.empty() && !is_restore_deferred_) return;
+  if (find_write_error().empty()) is_restore_deferred_ ? restore_quarantined_copies() : reveal_copies();
 }
 
 }  // namespace tercet

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "worker/storage/commit_log_store.h"
 #include "worker/storage/quarantine_limiter.h"
 #include "worker/storage/scrubber.h"
@@ -38,7 +40,18 @@ class Disk {
   // Returns whether the disk can complete its copy of a group of `size` bytes without using its reserve.
   bool has_space_for_copy(GroupId id, uint64_t size) const;
   void delete_scratch_files() const;
+  // A copy that a read-only disk cannot remove is *hidden*: it counts as absent, so another disk can take the group.
   void remove_copy(GroupId id, bool is_quarantined);
+  // Reports a hidden copy as present again. The leader then decides anew whether to remove it.
+  void reveal_copy(GroupId id);
+  // Replaces the reports of hidden copies by those of absent ones.
+  std::vector<ReplicaReport> mask_hidden_copies(std::vector<ReplicaReport> reports) const;
+  // Returns the changes of all copies since the last call.
+  std::vector<ReplicaReport> take_changes();
+  // Returns the quarantined copies to the stores, now or once the disk is writable.
+  void restore_quarantined_copies();
+  // If the disk has become writable, reveals all copies and makes a deferred restore.
+  void resume_deferred_writes();
 
   const Path directory;
   const Path scratch_directory = directory / "scratch";
@@ -50,8 +63,14 @@ class Disk {
   std::atomic<bool> has_failed = false;  // Final: a disk that returns gets a new object.
 
  private:
+  void reveal_copies();
+
   File identity_file_;
   std::vector<File> directories_;  // Kept open, so that no other directory gets their inode numbers.
+  std::atomic<bool> is_restore_deferred_ = false;
+  mutable std::mutex mutex_;
+  std::set<GroupId> hidden_ids_;
+  std::set<GroupId> changed_ids_;  // Hidden or revealed since take_changes.
 };
 
 using DiskList = std::vector<std::shared_ptr<Disk>>;

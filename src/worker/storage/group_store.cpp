@@ -46,14 +46,14 @@ std::vector<GroupMember> decode_member_list(GroupId id, ByteSpan file) {
 GroupStore::GroupStore(const Path& data_directory, SegmentStore& segments)
     : segments_(segments), group_directory_(data_directory / "groups"), trash_directory_(data_directory / "trash") {
   for (const Path& directory : {group_directory_, trash_directory_}) fs::create_directories(directory);
-  sync_directory(data_directory);
+  sync_unless_read_only(data_directory);
   for (const auto& entry : fs::directory_iterator(group_directory_)) {
     const std::optional<GroupId> id = parse_stored_name(entry.path().filename(), kGroupSuffix);
     if (!id) continue;
     groups_[*id] = measure_group(*id);
   }
   // The last process may have died between a rename and its fsync.
-  if (!groups_.empty()) sync_directory(group_directory_);
+  if (!groups_.empty()) sync_unless_read_only(group_directory_);
 }
 
 Path GroupStore::get_directory(GroupId id) const { return group_directory_ / format_stored_name(id, kGroupSuffix); }
@@ -93,7 +93,7 @@ ReplicaReport GroupStore::measure_group(GroupId id) const {
       if (!has_member(id, member.info)) return partial;
       report.size += member.info.size;
     }
-    sync_directory(get_directory(id));
+    sync_unless_read_only(get_directory(id));
     return report;
   } catch (const Error& error) {
     spdlog::warn("group_unreadable group={:016x} error={}", id, error.what());
@@ -103,7 +103,7 @@ ReplicaReport GroupStore::measure_group(GroupId id) const {
 
 bool GroupStore::inspect_group(GroupId id) {
   const ReplicaReport report = measure_group(id);
-  if (!report.is_partial) sync_directory(group_directory_);
+  if (!report.is_partial) sync_unless_read_only(group_directory_);
   const std::scoped_lock lock(mutex_);
   if (std::error_code error; fs::exists(get_directory(id), error) || error) {
     changes_.push_back(groups_[id] = report);

@@ -56,6 +56,7 @@ std::shared_ptr<Disk> ReplicaStore::locate_group(GroupId id) const {
 
 std::shared_ptr<Disk> ReplicaStore::choose_disk(GroupId id, uint64_t size) const {
   const DiskList disks(std::from_range, disks_.list_writable_disks() | std::views::keys);
+  for (const std::shared_ptr<Disk>& disk : disks) disk->reveal_copy(id);
   if (disks.size() == 1) return disks.front();
   const DiskList holders = list_holders(disks, id);
   if (holders.empty()) return disks_.choose_disk(DiskUse::kSegments, size);
@@ -180,8 +181,7 @@ std::vector<ReplicaReport> ReplicaStore::resolve_duplicates(std::vector<ReplicaR
 
 void ReplicaStore::collect_changes() {
   for (const std::shared_ptr<Disk>& disk : disks_.list_disks()) {
-    std::vector<ReplicaReport> changes = disk->store.take_changes(SIZE_MAX);
-    changes.append_range(disk->groups.take_changes());
+    std::vector<ReplicaReport> changes = disk->take_changes();
     if (!changes.empty()) disks_.record_stored_copy();
     change_count_ += changes.size();
     changes_.append_range(resolve_duplicates(std::move(changes)));
