@@ -1,4 +1,4 @@
-# An expiry of a link log fails after it has waited for another removal
+# An expiry of a link log failed after it had waited for another removal
 
 **Found by** the operations tester (a model).
 
@@ -8,6 +8,8 @@
 **Cause.** A queued operation starts once the previous change is applied. `CatalogService::wait_for_snapshot_sequence` gives its net sort the
 durable sequence, which still precedes that change, so `import_net_records` refuses the output.
 
-**Test.** `open_operations_finds: expiry_of_a_link_log_succeeds_beside_a_deletion`. It is not strict, since it depends on a race.
+**Fix.** A queued operation starts only once the changes of the finished operations on its dataset are recorded, so every snapshot includes them.
 
-**Open.**
+**Cost.** It waits for one commit record, which its own acknowledgement needs too.
+
+**Tests.** Both tests of `test_queued_changes.py` failed without the fix.

@@ -5,7 +5,6 @@ import subprocess
 
 import pytest
 from support.cluster import TERCET_PROGRAM, wait_until
-from support.links import ingest_links
 from support.roles import create_role_client
 from support.storage import build_sort_job, generate_rows, ingest_rows
 
@@ -62,19 +61,6 @@ def test_restore_refuses_or_names_a_token_that_was_revoked_after_the_backup(star
     start_message = cluster.run_command("cluster", "up").stderr
     exit_status = client.run_command("dataset", "list", expected_status=None).returncode
     assert exit_status == 1 or client.token_name in start_message
-
-
-@mark_open_bug("a queued net sort reads the snapshot before the preceding change", is_strict=False)
-def test_expiry_of_a_link_log_succeeds_beside_a_deletion(start_cluster):
-    cluster = start_cluster()
-    ingest_links(cluster, "links", [(day, day, day + 1, 1) for day in range(30)])
-    for day in range(2, 22):
-        deletion = cluster.start_command("dataset", "delete", "links", "--where", f"src_device = {day}")
-        expiry = cluster.run_command(
-            "dataset", "expire", "links", "--before", f"1970-01-{day:02}", expected_status=None
-        )
-        cluster.finish_command(deletion)
-        assert expiry.returncode == 0, expiry.stderr
 
 
 @mark_open_bug("an old client takes an undecodable response for a failed worker")
