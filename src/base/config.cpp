@@ -65,6 +65,14 @@ ProcessConfig parse_process_config(const Json& document, const Path& directory) 
   return config;
 }
 
+// Returns the base of the file's relative paths. They lead to its cluster directory, even if `config` there is a link.
+Path resolve_config_directory(const Path& path) {
+  const Path directory = std::filesystem::absolute(path).parent_path();
+  if (std::filesystem::is_symlink(directory) && std::filesystem::exists(directory.parent_path() / "cluster.json"))
+    return std::filesystem::canonical(directory.parent_path()) / directory.filename();
+  return std::filesystem::canonical(path).parent_path();
+}
+
 }  // namespace
 
 ProcessConfig read_process_config(const Path& path) {
@@ -73,7 +81,7 @@ ProcessConfig read_process_config(const Path& path) {
     const int version = document.at("version");
     check_input(version == kConfigVersion, "{} has version={}, but this program reads version={}", path.string(),
                 version, kConfigVersion);
-    ProcessConfig config = parse_process_config(document, std::filesystem::canonical(path).parent_path());
+    ProcessConfig config = parse_process_config(document, resolve_config_directory(path));
     config.path = std::filesystem::absolute(path);
     return config;
   } catch (const Json::exception& exception) {
