@@ -1,6 +1,5 @@
 """One etcd member returns with a disk from a history that a recovery has abandoned."""
 
-import pytest
 from support.cluster import wait_until
 from support.etcd import MEMBER_IDS
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
@@ -12,7 +11,6 @@ def recover_cluster(cluster):
     return cluster.run_json("cluster", "recover")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a rebuild keeps the generation of an old etcd")
 def test_one_disk_of_an_abandoned_generation_loses_no_batch(start_cluster):
     cluster = start_cluster(coordinator_count=3)
     tables = [generate_rows(100, seed) for seed in range(3)]
@@ -33,7 +31,6 @@ def test_one_disk_of_an_abandoned_generation_loses_no_batch(start_cluster):
     cluster.run_command("totals", "t", "--run-id", "night")
 
     roll_back_processes(cluster, abandoned_backup)
-    recover_cluster(cluster)
+    assert not recover_cluster(cluster)["was_rebuilt"]
     assert_dataset_equals(cluster, "t", tables)
-    if cluster.run_command("batch", "show", "night", expected_status=None).returncode != 0:
-        pytest.fail("batch night is lost")
+    assert cluster.run_json("batch", "show", "night")["is_finished"]

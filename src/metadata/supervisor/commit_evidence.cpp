@@ -21,6 +21,7 @@ CommitEvidence collect_commit_evidence(const ProcessConfig& config, RpcClient& c
   std::mutex mutex;
   std::set<std::string> silent_domains;
   std::map<uint64_t, bool> contradictions_by_generation;
+  std::map<uint64_t, std::set<uint64_t>> cluster_ids_by_generation;
   CommitEvidence evidence;
   std::atomic<size_t> next_index = 0;
   run_in_parallel(std::min(workers.size(), kWorkerCallThreadCount), [&](size_t) {
@@ -32,6 +33,8 @@ CommitEvidence collect_commit_evidence(const ProcessConfig& config, RpcClient& c
         evidence.has_commit_record |= commit.index > 0;
         contradictions_by_generation[generation] |=
             commit.cluster_id == end.cluster_id && (commit.term > end.term || commit.index > end.index);
+        std::set<uint64_t>& cluster_ids = cluster_ids_by_generation[generation];
+        if (commit.index > 0) cluster_ids.insert(commit.cluster_id);
       } catch (const Error&) {
         const std::scoped_lock lock(mutex);
         ++evidence.silent_worker_count;
@@ -41,6 +44,10 @@ CommitEvidence collect_commit_evidence(const ProcessConfig& config, RpcClient& c
   });
   // A recovery can keep a rolled-back log, and a worker that missed it still has a position in the lost one.
   evidence.is_contradicted = !contradictions_by_generation.empty() && contradictions_by_generation.rbegin()->second;
+  if (!cluster_ids_by_generation.empty()) {
+    const std::set<uint64_t>& cluster_ids = cluster_ids_by_generation.rbegin()->second;
+    evidence.is_abandoned = !cluster_ids.empty() && !cluster_ids.contains(end.cluster_id);
+  }
   // Every commit record is in two racks, or without racks on two machines, so the workers of one may be silent.
   evidence.is_complete = silent_domains.size() <= 1;
   return evidence;

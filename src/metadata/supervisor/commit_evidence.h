@@ -11,6 +11,7 @@ struct CommitEvidence {
   bool is_complete = false;      // Enough workers answered to include a replica of every commit record.
   bool has_commit_record = false;
   size_t silent_worker_count = 0;
+  bool is_abandoned = false;  // The catalog's newest generation has commit records, all from other etcd clusters.
 };
 
 // Asks every worker about the log that ends at `end`.

@@ -72,6 +72,16 @@ StartDecision decide_without_log(const MemberStatus& own_status, std::span<const
   return {own_status.can_bootstrap ? StartAction::kWait : StartAction::kMarkNew, "the cluster is new"};
 }
 
+// Returns whether every other member has a log, of an earlier generation than that of `own_index`.
+bool outranks_other_logs(size_t own_index, std::span<const MemberView> members) {
+  const auto has_earlier_log = [&](const MemberView& member) {
+    return is_available(member) && (has_log(member) || member.status.is_serving) && member.status.generation > 0 &&
+           member.status.generation < members[own_index].status.generation;
+  };
+  const size_t count = std::ranges::count_if(members, has_earlier_log);
+  return has_log(members[own_index]) && count > 0 && count + 1 == members.size();
+}
+
 }  // namespace
 
 std::optional<uint32_t> choose_next_voter(size_t own_index, std::span<const MemberView> members) {
@@ -160,6 +170,8 @@ StartDecision decide_start(size_t own_index, std::span<const MemberView> members
   }
 
   const CommitEvidence evidence = collect_evidence(best.status.log.end);
+  if (evidence.is_abandoned && evidence.is_complete && outranks_other_logs(own_index, members))
+    return {StartAction::kAbandonLog, "a recovery has abandoned this member's log", ranking[1]};
   if (evidence.is_contradicted) {
     return block_for_lost_log("the available logs lack an acknowledged batch", is_member_silent, evidence);
   }

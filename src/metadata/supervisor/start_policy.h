@@ -7,6 +7,8 @@
 //  - The log of a silent member can be the most recent, so the others wait for it. So does a member that still
 //    runs: the other two can have formed a quorum while it was paused or cut off.
 //  - If only one member has a log, the workers' commit records must confirm it.
+//  - A recovery can keep the logs of an earlier generation. A lone log of a later one then yields to them, if the
+//    workers' commit records show that it was abandoned.
 //  - Empty directories belong to a new cluster only if every worker answers, and none has a commit record.
 #pragma once
 
@@ -41,6 +43,7 @@ enum class StartAction : uint8_t {
   kRejoin,       // Replace this member through the serving member `source_index`.
   kStartOwnLog,  //
   kStartEmpty,   // Take this member's identity from `source_index`, with an empty log.
+  kAbandonLog,   // Set this member's log aside, and take the generation of `source_index`.
 };
 
 struct StartDecision {

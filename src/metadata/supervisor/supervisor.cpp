@@ -269,6 +269,9 @@ class Supervisor {
         start_etcd(false, source_index,
                    read_run_ids(rpc_client_, config_.metadata_members, std::vector<uint64_t>(views.size())));
         return;
+      case StartAction::kAbandonLog:
+        discard_log(views[source_index].status.generation);
+        return;
       case StartAction::kStartEmpty:
         discard_log(views[source_index].status.generation);
         start_etcd(false, source_index);

@@ -48,6 +48,20 @@ TEST(StartPolicyTest, BootstrapsOnlyMembersThatWereJustCreated) {
   EXPECT_EQ(decide(0, {kEmpty}), StartAction::kBlock);
 }
 
+TEST(StartPolicyTest, ALaterGenerationYieldsOnlyIfTheWorkersShowThatItWasAbandoned) {
+  constexpr CommitEvidence kAbandoned{.is_complete = true, .has_commit_record = true, .is_abandoned = true};
+  const MemberView later = make_stopped(1, 2, 50, 9);
+  const std::vector members = {later, make_stopped(2, 2, 40), make_stopped(3, 2, 40)};
+  EXPECT_EQ(decide(0, members, kAbandoned), StartAction::kAbandonLog);
+  EXPECT_EQ(decide(1, members, kAbandoned), StartAction::kWait);
+  EXPECT_EQ(decide(0, members, kConfirmed), StartAction::kStartOwnLog);
+  EXPECT_EQ(decide(0, members, {.silent_worker_count = 2, .is_abandoned = true}), StartAction::kBlock);
+  // A recovery has replaced the logs, and has yet to rebuild the catalog.
+  EXPECT_EQ(decide(0, {later, make_stopped(2, 2, 40, 9), make_stopped(3, 2, 40)}, kAbandoned),
+            StartAction::kStartOwnLog);
+  EXPECT_EQ(decide(0, {later}, kAbandoned), StartAction::kStartOwnLog);
+}
+
 TEST(StartPolicyTest, OneLogNeedsTheWorkers) {
   const std::vector members = {make_stopped(1, 2, 50), kEmpty, kEmpty};
   EXPECT_EQ(decide(0, members, kConfirmed), StartAction::kStartOwnLog);
