@@ -1,4 +1,4 @@
-# A follower raises the formats of a restored cluster
+# A follower raised the formats of a restored cluster
 
 **Found by** the operations tester (a model).
 
@@ -8,6 +8,11 @@ keeps running. `status` then has `is_finalized` true without any `cluster finali
 **Cause.** Each decoded RPC message calls `observe_cluster_feature_version`, also a client's message at the leader. The leader passes
 that version on to the workers, although its catalog has the earlier one.
 
-**Test.** `open_operations_finds: follower_does_not_finalize_a_restored_cluster`.
+**Fix.** The leader refuses an ingest client's request that has a later version than the cluster. The follower then learns the version again, and goes on.
 
-**Open.**
+**Cost.** None.
+
+**Test.** `test_restored_feature_version.py` failed without the fix. It now also requires that the follower stores every file.
+
+**Not covered, by reading.** Workers and exporters still learn from any message. A client that retries a segment's write or a part's read from before the stop
+until after the restore can raise theirs, and so the leader's.

@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 import pytest
-from support.cluster import TERCET_PROGRAM, wait_until
+from support.cluster import TERCET_PROGRAM
 from support.roles import create_role_client
 from support.storage import build_sort_job, generate_rows, ingest_rows
 
@@ -74,30 +74,3 @@ def test_export_by_an_old_client_succeeds_or_names_the_version(start_cluster):
     manifest_path = cluster.write_json({"jobs": [build_sort_job("t")]})
     result = cluster.run_command("run", manifest_path, "--output", cluster.create_path(), expected_status=None)
     assert result.returncode == 0 or "version" in result.stdout + result.stderr, result.stdout
-
-
-@mark_open_bug("a client's message raises the leader's feature version")
-def test_follower_does_not_finalize_a_restored_cluster(start_cluster):
-    cluster = start_cluster()
-    ingest_rows(cluster, "t", generate_rows(100, 0))
-    cluster.stop_cluster()
-    copy_directory(cluster.cluster_directory, backup_directory := cluster.create_path())
-    cluster.program = NEXT_PROGRAM
-    cluster.run_command("cluster", "up")
-    cluster.run_command("cluster", "finalize")
-    (spool_directory := cluster.create_path()).mkdir()
-    follower = cluster.start_command("ingest", "t", spool_directory, "--follow", "--interval", 1)
-
-    def deliver_file(seed):
-        cluster.write_table(generate_rows(100, seed)).rename(spool_directory / f"{seed}.parquet")
-        wait_until(
-            lambda: cluster.run_json("dataset", "describe", "t")["record_count"] > 100 or follower.poll() is not None,
-            "the follower stores a file or exits",
-        )
-
-    deliver_file(1)
-    cluster.stop_cluster()
-    restore_directory(backup_directory, cluster.cluster_directory)
-    cluster.run_command("cluster", "up")
-    deliver_file(2)
-    assert cluster.get_status()["is_finalized"] is False

@@ -3,19 +3,32 @@
 #include <atomic>
 
 #include "base/error.h"
+#include "base/feature_version_source.h"
 #include "base/program_version.h"
 
 namespace tercet {
 namespace {
 
 std::atomic<FeatureVersion> cluster_feature_version = kMinRunningFeatureVersion;
+thread_local bool is_decoding_client_messages = false;
 
 }  // namespace
+
+ClientMessageScope::ClientMessageScope() { is_decoding_client_messages = true; }
+
+ClientMessageScope::~ClientMessageScope() { is_decoding_client_messages = false; }
+
+void forget_cluster_feature_version() { cluster_feature_version = kMinRunningFeatureVersion; }
 
 FeatureVersion get_cluster_feature_version() { return cluster_feature_version; }
 
 void observe_cluster_feature_version(FeatureVersion version) {
   FeatureVersion known_version = cluster_feature_version;
+  if (is_decoding_client_messages && version > known_version) {
+    throw_error(ErrorCode::kConflict,
+                "the request has feature_version={}, but the cluster was restored to feature_version={}", version,
+                known_version);
+  }
   while (known_version < version && !cluster_feature_version.compare_exchange_weak(known_version, version)) {
   }
 }

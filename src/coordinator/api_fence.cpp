@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "base/feature_version_source.h"
+
 namespace tercet {
 namespace {
 
@@ -23,6 +25,8 @@ void add_api_fence(HttpServer& server, MetadataStore& store, const Membership& m
       std::this_thread::sleep_for(kJoinPollInterval);
     }
     if (storage != nullptr && path != "/v1/storage" && path != "/v1/recover") storage.load()->wait_until_serving();
+    std::optional<ClientMessageScope> message_scope;
+    if (path.starts_with("/v1/uploads/")) message_scope.emplace();
     HttpResponse response = run_handler();
     if (config.coordinator_addresses.size() > 1 && !store.wait_for_confirmation(start_time, kConfirmationTimeout)) {
       throw Error(ErrorCode::kUnavailable, "etcd does not confirm that this coordinator still leads");

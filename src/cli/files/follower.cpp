@@ -5,6 +5,7 @@
 #include <csignal>
 #include <ranges>
 
+#include "base/feature_version_source.h"
 #include "base/hash.h"
 #include "cli/files/bad_files.h"
 #include "cli/terminal.h"
@@ -254,6 +255,7 @@ void follow_files(CommandContext& context, IngestRequest request, Duration inter
       print_warning(format_text("{}; the follower will try again", exception.what()));
       // A client reads only once whether its cluster is stopped.
       if (code == ErrorCode::kUnavailable) context.cluster.reset();
+      if (code == ErrorCode::kConflict) forget_cluster_feature_version();
     }
     for (const auto deadline = Clock::now() + interval / kScansPerInterval;
          !is_stop_requested && Clock::now() < deadline;)

@@ -1,0 +1,32 @@
+"""A restore lowers the feature version, although clients of the finalized cluster still run."""
+
+from support.cluster import wait_until
+from support.storage import generate_rows, ingest_rows
+from test_open_operations_finds import NEXT_PROGRAM, copy_directory, restore_directory
+
+
+def test_follower_does_not_finalize_a_restored_cluster(start_cluster):
+    cluster = start_cluster()
+    ingest_rows(cluster, "t", generate_rows(100, 0))
+    cluster.stop_cluster()
+    copy_directory(cluster.cluster_directory, backup_directory := cluster.create_path())
+    cluster.program = NEXT_PROGRAM
+    cluster.run_command("cluster", "up")
+    cluster.run_command("cluster", "finalize")
+    (spool_directory := cluster.create_path()).mkdir()
+    follower = cluster.start_command("ingest", "t", spool_directory, "--follow", "--interval", 1)
+
+    def deliver_file(seed):
+        cluster.write_table(generate_rows(100, seed)).rename(spool_directory / f"{seed}.parquet")
+        wait_until(
+            lambda: cluster.run_json("dataset", "describe", "t")["record_count"] == 100 + 100 * seed,
+            "the follower stores every file",
+        )
+
+    deliver_file(1)
+    cluster.stop_cluster()
+    restore_directory(backup_directory, cluster.cluster_directory)
+    cluster.run_command("cluster", "up")
+    deliver_file(2)
+    assert cluster.get_status()["is_finalized"] is False
+    assert follower.poll() is None
