@@ -3,19 +3,17 @@
 import signal
 import threading
 
-import pytest
+import test_ingest_before_finalize
 import test_object_storage
-import test_upgrade
 from support.exports import store_sort
 from test_bucket_requests import use_proxy
 from test_object_storage import JOB, ROW_COUNT, SCHEMA, SMALL_JOB, check_objects, generate_rows, read_manifest
 
-minio, url, cluster = test_object_storage.minio, test_object_storage.url, test_upgrade.cluster
+minio, url = test_object_storage.minio, test_object_storage.url
+cluster = test_ingest_before_finalize.unfinalized_cluster
 
 
-@pytest.mark.parametrize("cluster", [("0.3.1", 1)], indirect=True, ids=str)
 def test_an_export_without_salts_is_repaired_continued_and_replaced(minio, url, cluster):
-    cluster.run_command("cluster", "up")
     cluster.ingest_table("keys", generate_rows(ROW_COUNT), SCHEMA)
     cluster.set_failpoint("export.expire_bucket_lock", "enable")
     job, small_job = JOB | {"dataset": "keys"}, SMALL_JOB | {"dataset": "keys"}
@@ -41,9 +39,7 @@ def test_an_export_without_salts_is_repaired_continued_and_replaced(minio, url, 
     check_objects(cluster, minio, small_job, small_report, f"{url}/repaired")
 
 
-@pytest.mark.parametrize("cluster", [("0.3.1", 1)], indirect=True, ids=str)
 def test_an_expired_lock_is_not_restored_until_finalization(minio, url, cluster):
-    cluster.run_command("cluster", "up")
     cluster.ingest_table("keys", generate_rows(ROW_COUNT), SCHEMA)
     cluster.set_failpoint("export.expire_bucket_lock", "enable")
     earlier_id, later_id = (store_sort(cluster, job | {"dataset": "keys"})["job_id"] for job in (SMALL_JOB, JOB))

@@ -2,13 +2,12 @@
 
 import json
 
-import pytest
-import test_upgrade
+import test_ingest_before_finalize
 from support.data import build_table
 from support.exports import MANIFEST_NAME, check_export, make_sort_job, read_manifest
 from test_recomputed_parts import SCHEMA, restart_leader
 
-unfinalized_cluster = test_upgrade.cluster
+unfinalized_cluster = test_ingest_before_finalize.unfinalized_cluster
 
 
 def test_a_repair_of_the_original_batch_completes_the_exports_of_its_repairs(start_cluster, tmp_path):
@@ -53,12 +52,10 @@ def test_a_repair_of_the_original_batch_completes_the_exports_of_its_repairs(sta
     check_repair("first")
 
 
-@pytest.mark.parametrize("unfinalized_cluster", [("0.3.1", 1)], indirect=True, ids=str)
 def test_a_repair_has_its_own_batch_id_until_finalization(unfinalized_cluster, tmp_path):
     """Release 0.4.0 finds the repair by that ID."""
     cluster, directory = unfinalized_cluster, tmp_path / "output"
-    cluster.run_command("cluster", "up")
-    job = {"name": "daily", "kind": "sort", "dataset": "events", "key": ["value"], "partition_by": ["time/1d"]}
+    job = {"name": "daily", "kind": "sort", "dataset": "log", "key": ["bytes"], "partition_by": ["time/1d"]}
     batch_id = cluster.run_batch([job | {"incremental": True}], directory)["batch_id"]
     command = ["batch", "repair", batch_id, "--output", directory]
     for _ in range(2):

@@ -233,10 +233,10 @@ def test_no_new_format_is_written_before_the_feature_version_is_raised(cluster):
     kill_migration(cluster, "migration.before_raise")
     assert list_magics(cluster) == released_magics
     cluster.run_command("cluster", "up")
-    assert json.loads(send_request(cluster, "get", "/v1/cluster")[1])["feature_version"] == 6
+    assert json.loads(send_request(cluster, "get", "/v1/cluster")[1])["feature_version"] == 7
     cluster.run_command("batch", "wait", "interrupted", expected_status=4)
     cluster.stop_cluster()
-    assert list_magics(cluster) - released_magics == {b"TCTCMT06", b"i\xff\xff\xff\xff\x06\0\0\0"}
+    assert list_magics(cluster) - released_magics == {b"TCTCMT07", b"i\xff\xff\xff\xff\x07\0\0\0"}
 
 
 @pytest.mark.parametrize(
@@ -269,6 +269,7 @@ def test_output_that_a_release_leaked_is_collected_and_not_adopted(cluster):
 def test_recover_reads_the_commit_records_of_the_release(cluster):
     shutil.rmtree(cluster.cluster_directory / "data/metadata-0")
     assert cluster.run_json("cluster", "recover")["is_metadata_replaced"]
+    assert cluster.get_status()["is_finalized"]
     check_datasets(cluster)
     check_changes(cluster)
 

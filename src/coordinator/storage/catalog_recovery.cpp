@@ -177,9 +177,9 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
     catalog.apply_change(change, catalog.encode_change(change), ignore_group);
   };
   apply_change(StartTerm{generate_random_bits(), generation + 1});
-  if (const FeatureVersion version = get_cluster_feature_version(); catalog.feature_version < version) {
-    apply_change(RaiseFeatureVersion{version});
-  }
+  const FeatureVersion version =
+      std::max(get_cluster_feature_version(), choose_initial_feature_version(catalog.feature_version));
+  if (catalog.feature_version < version) apply_change(RaiseFeatureVersion{version});
   evaluate_failpoint("recover.before_write");
   catalog_.install_catalog(lock, std::move(catalog));
   was_rebuilt_ = true;

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/json.h"
+#include "base/program_version.h"
 #include "coordinator/storage/recorder_set.h"
 
 namespace tercet {
@@ -15,6 +16,10 @@ constexpr uint64_t kSeedLimit = uint64_t{1} << 53;  // Every JSON reader keeps a
 constexpr Duration kWitnessDelay = 100ms;
 
 }  // namespace
+
+FeatureVersion choose_initial_feature_version(FeatureVersion stored_version) {
+  return stored_version < kMinRunningFeatureVersion ? kProgramVersion.feature_version : stored_version;
+}
 
 CatalogService::CatalogService(const ProcessConfig& config, MetadataStore& store, ReplicaMap& replicas,
                                CatalogHistory history)
@@ -33,7 +38,7 @@ CatalogService::CatalogService(const ProcessConfig& config, MetadataStore& store
     report_divergence("the leading coordinator", position.sequence);
   }
   append_change(StartTerm{generate_random_bits()});
-  log_.raise_feature_version(lock, kMinRunningFeatureVersion);
+  log_.raise_feature_version(lock, choose_initial_feature_version(get_catalog().feature_version));
   start_catalog();
   advance_recoverable_sequence(position_file_.get_position());
 }

@@ -10,6 +10,10 @@ namespace tercet {
 // How long a request may block before it answers "not finished" and is repeated.
 inline constexpr Duration kRequestWaitTime = 1500ms;
 
+// Returns the feature version that a leader gives a catalog of `stored_version`. No program can run beside this one on
+// a catalog from before kMinRunningFeatureVersion, so its migration needs no `cluster finalize`.
+FeatureVersion choose_initial_feature_version(FeatureVersion stored_version);
+
 // The leader's catalog: whether its history can be trusted, and how far it is durable in etcd and recorded on the
 // workers. It keeps `replicas` informed of the groups that the catalog references.
 //
