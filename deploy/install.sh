@@ -51,6 +51,14 @@ for process_id in $process_ids; do
   data_directory=$(realpath -m "$data_directory")
   mkdir -p "/etc/systemd/system/$unit.d"
   disks=$(sed -n '/"disks": \[$/,/]/s|^ *"\(/.*\)",\?$|\1|p' "config/$process_id.json")
+  # A restore or a reinstalled host can leave the files with another user ID. A disk that does not respond is skipped.
+  for disk in $disks; do
+    timeout -s KILL 5 test -e "$disk/identity" || continue
+    [[ $(stat -c %U "$disk/identity") != tercet ]] || continue
+    # `identity` comes last, so that an interrupted run is repeated.
+    find "$disk/" -mindepth 1 -maxdepth 1 ! -name identity ! -name lost+found -exec chown -hR tercet: {} + &&
+      chown -h tercet: "$disk/identity" || exit_status=1
+  done
   if [[ -z $disks ]]; then
     printf '[Unit]\nRequiresMountsFor="%s"\n' "${data_directory//%/%%}"
   else

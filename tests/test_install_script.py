@@ -190,3 +190,17 @@ def test_a_worker_stores_its_mount_table_with_only_the_writable_paths_of_its_uni
             wait_until(lambda: expected_names <= list_own_file_names(), "the files are stored outside the disks")
         finally:
             worker.kill()
+
+
+def test_restored_files_on_a_listed_disk_get_their_owner(deployment, tmp_path):
+    disk = tmp_path / "disk"
+    deployment.run_init(["1", f"2 disks={disk},{tmp_path}/missing"], "--memory", "64MiB")
+    (disk / "segments").mkdir(parents=True)
+    for path in (disk / "identity", disk / "segments/1.segment", outside_path := tmp_path / "outside"):
+        path.touch()
+    (disk / "link").symlink_to(outside_path)
+    for path in (paths := list(disk.rglob("*"))):
+        os.lchown(path, USER_ID + 1, USER_ID + 1)
+    Host(deployment, 2).install_units()
+    assert {path.lstat().st_uid for path in paths} == {USER_ID}
+    assert outside_path.stat().st_uid == 0
