@@ -9,7 +9,7 @@ import tarfile
 
 import pyarrow.parquet as pq
 import pytest
-from support.cluster import TERCET_PROGRAM, Cluster
+from support.cluster import TERCET_PROGRAM, Cluster, wait_until
 from support.data import REPOSITORY_DIRECTORY
 from support.storage import assert_dataset_equals, build_sort_job, generate_rows, ingest_rows
 from upgrade.create_fixture import SCHEMAS, get_archive_path
@@ -170,7 +170,7 @@ def test_listed_link_targets_stay_with_their_workers(deployment):
     assert_dataset_equals(deployment, "t", TABLES)
 
 
-@pytest.mark.parametrize("name", ["data", "data/worker-0", "credentials"])
+@pytest.mark.parametrize("name", ["data", "data/worker-0", "credentials", "config"])
 def test_the_host_backup_restores_the_target_of_a_link(start_cluster, name):
     cluster = start_cluster()
     ingest_tables(cluster)
@@ -191,7 +191,34 @@ def create_host_files(tmp_path, disks):
     for name in ("data", "config", "credentials"):
         (host.cluster_directory / name).mkdir(parents=True)
     (host.cluster_directory / "config/worker-0.json").write_text(json.dumps({"disks": disks}, indent=2))
+    (host.cluster_directory / "cluster.json").write_text(json.dumps({"processes": [{"id": "worker-0"}]}, indent=2))
     return host
+
+
+def test_the_host_scripts_omit_the_disks_of_a_removed_worker(tmp_path):
+    host = create_host_files(tmp_path, [])
+    disks = [str(tmp_path / "deleted"), str(tmp_path / "reused")]
+    (host.cluster_directory / "config/worker-1.json").write_text(json.dumps({"disks": disks}, indent=2))
+    (tmp_path / "reused").mkdir()
+    (tmp_path / "reused/file").touch()
+    run_script(host, read_documented_scripts()["host_backup"])
+    erase_host(host)
+    assert (tmp_path / "reused/file").exists()
+
+
+def test_the_host_loops_omit_a_removed_host(deployment):
+    deployment.run_init("12345", "--memory", "64MiB", "--threads", 1)
+    for number in range(1, 6):
+        deployment.start_host(number)
+    deployment.run_command("cluster", "wait")
+    deployment.hosts[4].stop_cluster()
+    wait_until(lambda: deployment.run_json("cluster", "decommission", "worker-3")["is_removed"], "worker-3 is removed")
+    deployment.run_init("1235")
+    (deployment.directory / "production").symlink_to(deployment.cluster_directory)
+    loops = re.findall(r"^for host in .*; do$", (REPOSITORY_DIRECTORY / "docs/operations.md").read_text(), re.MULTILINE)
+    script = "\n".join(f"{loop} echo $host; done" for loop in loops)
+    output = subprocess.check_output(["bash", "-ec", script], cwd=deployment.directory, text=True)
+    assert output.split() == [f"{deployment.network}.{number}" for number in "1235"] * 2
 
 
 @pytest.mark.parametrize("target_name", ["disk 2", "disk\n2", "disk*"])
