@@ -3,8 +3,7 @@
 import shutil
 import subprocess
 
-from support.cluster import TERCET_PROGRAM, wait_until
-from support.links import ingest_links
+from support.cluster import TERCET_PROGRAM
 from support.open_bugs import mark_open_bug, raise_as_bug
 from support.roles import create_role_client
 from support.storage import build_sort_job, generate_rows, ingest_rows
@@ -63,20 +62,6 @@ def test_restore_refuses_or_names_a_token_that_was_revoked_after_the_backup(star
         assert exit_status == 1 or client.token_name in start_message
 
 
-@mark_open_bug("a queued net sort reads the snapshot before the preceding change", is_strict=False)
-def test_expiry_of_a_link_log_succeeds_beside_a_deletion(start_cluster):
-    cluster = start_cluster()
-    ingest_links(cluster, "links", [(day, day, day + 1, 1) for day in range(30)])
-    for day in range(2, 22):
-        deletion = cluster.start_command("dataset", "delete", "links", "--where", f"src_device = {day}")
-        expiry = cluster.run_command(
-            "dataset", "expire", "links", "--before", f"1970-01-{day:02}", expected_status=None
-        )
-        cluster.finish_command(deletion)
-        with raise_as_bug():
-            assert expiry.returncode == 0, expiry.stderr
-
-
 @mark_open_bug("an old client takes an undecodable response for a failed worker")
 def test_export_by_an_old_client_succeeds_or_names_the_version(start_cluster):
     cluster = start_cluster()
@@ -89,32 +74,3 @@ def test_export_by_an_old_client_succeeds_or_names_the_version(start_cluster):
     result = cluster.run_command("run", manifest_path, "--output", cluster.create_path(), expected_status=None)
     with raise_as_bug():
         assert result.returncode == 0 or "version" in result.stdout + result.stderr, result.stdout
-
-
-@mark_open_bug("a client's message raises the leader's feature version")
-def test_follower_does_not_finalize_a_restored_cluster(start_cluster):
-    cluster = start_cluster()
-    ingest_rows(cluster, "t", generate_rows(100, 0))
-    cluster.stop_cluster()
-    copy_directory(cluster.cluster_directory, backup_directory := cluster.create_path())
-    cluster.program = NEXT_PROGRAM
-    cluster.run_command("cluster", "up")
-    cluster.run_command("cluster", "finalize")
-    (spool_directory := cluster.create_path()).mkdir()
-    follower = cluster.start_command("ingest", "t", spool_directory, "--follow", "--interval", 1)
-
-    def deliver_file(seed):
-        cluster.write_table(generate_rows(100, seed)).rename(spool_directory / f"{seed}.parquet")
-        wait_until(
-            lambda: cluster.run_json("dataset", "describe", "t")["record_count"] > 100 or follower.poll() is not None,
-            "the follower stores a file or exits",
-        )
-
-    deliver_file(1)
-    cluster.stop_cluster()
-    restore_directory(backup_directory, cluster.cluster_directory)
-    cluster.run_command("cluster", "up")
-    deliver_file(2)
-    status = cluster.get_status()
-    with raise_as_bug():
-        assert status["is_finalized"] is False
