@@ -32,6 +32,7 @@ struct JobSpec {
   PrefixTables tables;          // The batch's.
   bool is_incremental = false;  // Whether it may keep work for later batches, and use that of earlier ones.
   std::shared_ptr<const KeptRows> kept_rows;  // Set if an incremental sort keeps files.
+  bool replaces_records = false;  // Whether the leader runs it to replace records of `dataset` with its output.
 
   bool has_filter() const { return !where.empty() || !batch_where.empty(); }
 };

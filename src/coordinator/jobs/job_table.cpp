@@ -1,6 +1,7 @@
 #include "coordinator/jobs/job_table.h"
 
 #include "base/hash.h"
+#include "coordinator/storage/job_gateway.h"
 #include "planning/manifest_resolution.h"
 #include "planning/reuse_context.h"
 
@@ -67,7 +68,8 @@ JobTable::JobTable(BatchSubmission submission, const std::vector<JobRecord>& end
     manifest_ = resolve_manifest(std::move(manifest_), planning_inputs_->datasets, submission_.get_now_unix_ms(),
                                  planning_inputs_->tables);
   }
-  for (const JobSpec& spec : manifest_.jobs) {
+  for (JobSpec& spec : manifest_.jobs) {
+    spec.replaces_records = submission_.id.starts_with(kNetSortBatchPrefix);
     if (!submission_.repair || submission_.repair->jobs.contains(spec.index)) jobs_.emplace(spec.index, JobEntry{spec});
   }
   for (const auto& [index, reuse] : get_sort_reuses(0)) {
@@ -91,7 +93,7 @@ void JobTable::apply_revision(uint32_t revision) {
     if (job == nullptr) continue;
     job->lifecycle = JobLifecycle(job->spec);
     job->revision = revision;
-    job->needs_revision = job->has_lost_summary = false;
+    job->needs_revision = job->has_lost_summary = job->needs_own_plan = false;
     if (reuses.contains(index)) job->reuse = reuses.at(index);
     job->lost_days.clear();
     if (!submission_.repair) job->discarded_work = discarded_work;

@@ -27,7 +27,6 @@ Json build_fold_sort(const std::string& dataset, const Schema& schema, Word wate
   Json job = build_net_sort(dataset, schema);
   job["key"] = job["columns"] = columns;
   job["net_by"] = "columns";
-  job["keep_last_pair"] = true;  // The devices of a link that is down still count as isolated.
   job["where"] = format_text("\"{}\" < '{}'", time.name,
                              format_json_value(time.type, std::span(&watermark, 1)).get<std::string>());
   job["allow_expired"] = true;

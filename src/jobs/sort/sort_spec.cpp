@@ -7,6 +7,7 @@
 #include "jobs/word_bounds.h"
 #include "planning/job_kind.h"
 #include "record/filter_graph.h"
+#include "record/link_log.h"
 
 namespace tercet {
 namespace {
@@ -151,7 +152,7 @@ SortJob parse_sort_job(const JobSpec& job, const DatasetProfile& dataset) {
   const SortOutput output{.job = job.index,
                           .where = job.where,
                           .unmatched_policy = read_unmatched_policy(reader, spec.is_net),
-                          .keeps_last_pair = reader.read_boolean("keep_last_pair", false),
+                          .keeps_last_pair = job.replaces_records && is_link_log(schema),
                           .has_rank = reader.read_boolean("rank_column", false)};
   spec.outputs = {output};
   const bool is_net_by_columns = read_net_by_columns(reader, spec.is_net);

@@ -13,7 +13,8 @@ struct SortOutput {
   JobIndex job = 0;
   std::string where;
   UnmatchedPolicy unmatched_policy = UnmatchedPolicy::kFail;
-  bool keeps_last_pair = false;  // See RetractionCanceller. Only the folding of a link log sets it.
+  // See RetractionCanceller. Set if the output replaces a link log's records, whose devices still count as isolated.
+  bool keeps_last_pair = false;
   bool has_rank = false;
 };
 
