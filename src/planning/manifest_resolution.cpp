@@ -2,8 +2,26 @@
 
 #include "record/filter_graph.h"
 #include "record/filter_lookups.h"
+#include "record/timestamp.h"
+#include "record/value.h"
 
 namespace tercet {
+namespace {
+
+// Makes the relative times in the `values` of a timestamp column absolute. The planner rejects invalid fields.
+void resolve_rank_values(JobSpec& job, const Schema& schema, int64_t now_unix_ms) {
+  if (job.kind != "ranks" || !job.fields.contains("values") || !job.fields["values"].is_array()) return;
+  const Json name = job.fields.value("column", Json());
+  const auto column = name.is_string() ? schema.find_column(name.get<std::string>()) : std::nullopt;
+  if (!column || schema.columns[*column].type.kind != TypeKind::kTimestamp) return;
+  for (Json& value : job.fields["values"]) {
+    if (!value.is_string()) continue;
+    if (const std::optional<int64_t> time = parse_relative_time(value.get<std::string>(), now_unix_ms))
+      value = format_json_value(schema.columns[*column].type, std::array{encode_i64(*time)});
+  }
+}
+
+}  // namespace
 
 TableReferences select_named_tables(const Manifest& manifest, TableReferences tables) {
   TableReferences named_tables;
@@ -39,6 +57,8 @@ Manifest resolve_manifest(Manifest manifest, const DatasetProfiles& datasets, in
       field = "the batch's field \"where\"";
       if (!batch_filters.contains(job.dataset)) batch_filters.emplace(job.dataset, resolve_filter(job.batch_where));
       job.batch_where = batch_filters.at(job.dataset);
+      field = "field \"values\"";
+      resolve_rank_values(job, datasets.at(job.dataset).schema, now_unix_ms);
     } catch (const Error& error) {
       manifest.invalid_reasons[job.index] = format_text("{}: {}", field, error.what());
     }
