@@ -5,6 +5,7 @@
 #include "base/memory_cap.h"
 #include "base/message.h"
 #include "planning/time_pruning.h"
+#include "task/slice_output.h"
 
 namespace tercet {
 namespace {
@@ -55,11 +56,15 @@ SummaryReport merge_reports(std::span<const SummaryReport> reports) {
   return total;
 }
 
+bool has_too_many_days(const std::map<Word, uint64_t>& counts) {
+  return counts.size() == kMaxSliceCountSize ||
+         (counts.size() > kMaxSetDayCount &&
+          get_day_index(counts.rbegin()->first) - get_day_index(counts.begin()->first) > DayIndex{kMaxSetDayCount});
+}
+
 // Returns a set without entries. Both its extents are empty if it cannot be kept.
 SummarySet describe_slice(const RecordExtent& slice, const std::map<Word, uint64_t>& counts) {
-  if (counts.size() > kMaxSetDayCount &&
-      get_day_index(counts.rbegin()->first) - get_day_index(counts.begin()->first) > DayIndex{kMaxSetDayCount})
-    return {};
+  if (has_too_many_days(counts)) return {};
   std::vector<RecordCell> days;
   for (const Word time : counts | std::views::keys) days.push_back({.days = get_day_range({time, time})});
   return {.extent = normalize_extent(intersect_extents(slice, days)), .empty_extent = subtract_extent(slice, days)};
@@ -190,8 +195,11 @@ uint64_t SummaryPlanner::record_scan(const SummaryDemand& demand, const RecordEx
                                      const std::map<Word, uint64_t>& counts) {
   const WordBounds bounds = get_filter(*demand.job).time_bounds;
   std::map<DayIndex, uint64_t> day_counts;
+  // Such a slice counts as its last day, which bounds the memory for each job.
+  const bool is_one_count = has_too_many_days(counts);
   for (const auto& [time, count] : counts) {
-    if (bounds.minimum <= time && time <= bounds.maximum) day_counts[get_day_index(time)] += count;
+    if (bounds.minimum <= time && time <= bounds.maximum)
+      day_counts[get_day_index(is_one_count ? counts.rbegin()->first : time)] += count;
   }
   uint64_t record_count = 0;
   for (const auto& [day, count] : day_counts) {

@@ -17,6 +17,13 @@ struct SliceCount {
 
 }  // namespace
 
+void add_slice_count(std::map<Word, uint64_t>& counts, Word first_time, uint64_t record_count) {
+  counts[first_time] += record_count;
+  if (counts.size() <= kMaxSliceCountSize) return;
+  const uint64_t first_count = counts.extract(counts.begin()).mapped();
+  counts.begin()->second += first_count;
+}
+
 void write_slice_counts(const SliceCounts& counts, ChunkWriter& output) {
   std::vector<SliceCount> entries;
   for (const auto& [slice_index, time_counts] : counts) {
@@ -32,7 +39,7 @@ SliceCounts read_slice_counts(TaskContext& context, StageId scan) {
   SliceCounts counts;
   while (const Chunk* chunk = reader->read_next_chunk()) {
     for (const SliceCount& entry : decode_message<std::vector<SliceCount>>(chunk->bytes))
-      counts[entry.slice_index][entry.first_time] += entry.record_count;
+      add_slice_count(counts[entry.slice_index], entry.first_time, entry.record_count);
   }
   return counts;
 }

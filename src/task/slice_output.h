@@ -22,6 +22,10 @@ struct SliceNumbering {
 // Record counts before any filter, by slice index and by the first time of a day or of its part.
 using SliceCounts = std::map<uint32_t, std::map<Word, uint64_t>>;
 
+// A slice has at most this many counts. If it has as many, the first includes all earlier times.
+inline constexpr size_t kMaxSliceCountSize = 16'384;
+
+void add_slice_count(std::map<Word, uint64_t>& counts, Word first_time, uint64_t record_count);
 void write_slice_counts(const SliceCounts& counts, ChunkWriter& output);
 // Returns the counts of `scan`, an input of the round that has ScanSlicing::count_boundaries.
 SliceCounts read_slice_counts(TaskContext& context, StageId scan);

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "record/value.h"
 #include "storage/block_packer.h"
+#include "task/slice_output.h"
 
 namespace tercet {
 namespace {
@@ -113,7 +114,7 @@ void SliceSelector::count_records(MemoryBudget& budget, std::span<const Word> bo
     if (segment.time_bounds.maximum > interval.maximum) {
       divided_segments.push_back(segment.file);
     } else {
-      counts[interval.minimum] += segment.max_row_count;
+      add_slice_count(counts, interval.minimum, segment.max_row_count);
     }
   }
   if (divided_segments.empty()) return;
@@ -133,18 +134,19 @@ void SliceSelector::count_records(MemoryBudget& budget, std::span<const Word> bo
   std::ranges::iota(all_rows, 0);
   std::vector<uint16_t> buffer;
   WordBounds interval = kEmptyBounds;
-  uint64_t* count = nullptr;
+  uint64_t count = 0;  // Of the latest rows, which are in `interval`.
   while (BlockView* const block = reader.read_next_block()) {
     const Word* const times = block->get_words(time_word);
     for (const uint16_t row :
          restrict_rows(reader, *block, std::span(all_rows).first(block->get_row_count()), buffer)) {
-      if (count == nullptr || times[row] < interval.minimum || times[row] > interval.maximum) {
+      if (count == 0 || times[row] < interval.minimum || times[row] > interval.maximum) {
+        if (count > 0) add_slice_count(counts, interval.minimum, std::exchange(count, 0));
         interval = get_count_interval(boundaries, times[row]);
-        count = &counts[interval.minimum];
       }
-      ++*count;
+      ++count;
     }
   }
+  if (count > 0) add_slice_count(counts, interval.minimum, count);
 }
 
 }  // namespace tercet

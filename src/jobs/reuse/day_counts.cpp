@@ -8,9 +8,6 @@
 namespace tercet {
 namespace {
 
-// Keeps the report below every cluster's limit. Of more days, the latest are counted.
-constexpr size_t kMaxCountedDayCount = 16'384;
-
 // The worker counts the records before a consumer sees them.
 class IdleConsumer final : public ScanConsumer, public ScanThread {
  public:
@@ -27,7 +24,7 @@ std::unique_ptr<ScanConsumer> create_idle_consumer(TaskContext& /*context*/) {
 Bytes sum_day_counts(TaskContext& context) {
   std::map<Word, uint64_t> counts =
       read_slice_counts(context, decode_message<StageId>(context.get_task_parameters()))[0];
-  while (counts.size() > kMaxCountedDayCount) counts.erase(counts.begin());
+  if (counts.size() == kMaxSliceCountSize) counts.erase(counts.begin());  // Only the latest days are counted.
   return encode_message(counts);
 }
 
