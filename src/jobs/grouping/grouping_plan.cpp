@@ -61,6 +61,22 @@ StageId start_window(PlanContext& context, GroupingPlan& plan, RoundSpec spec) {
   return context.start_round(std::move(spec));
 }
 
+// For a job without a spare round whose sample has one key, so that its last round has one task.
+void avoid_undivided_shuffle(GroupingPlan& plan) {
+  if (plan.rounds.size() == 1) return;
+  const GroupRound& previous_round = plan.rounds.end()[-2];
+  if (previous_round.parameters.forwards_rows) {  // The summaries would not shrink the rows, but take the spare round.
+    plan.incremental_job.reset();
+    plan.rounds.erase(plan.rounds.begin());
+    return;
+  }
+  // Each task of the previous round sends one row for the key, or as many as the limit.
+  const std::optional<RowLimit>& limit = plan.job.spec.limit;
+  const bool has_limited_rows = previous_round.parameters.has_whole_groups || !limit;
+  const double row_count = 1.0 * previous_round.task_count * (limit ? limit->row_count : 1);
+  if (has_limited_rows && row_count < plan.rounds.back().input_row_count) plan.rounds.back().is_full_shuffle = false;
+}
+
 // Sets the last round's splitters and task count, and the split groups. Returns false if the job has ended.
 bool run_sample(PlanContext& context, GroupSample& sample, GroupingPlan& plan) {
   const StageId scan = sample.round.parameters.input = context.define_scan(encode_stage(sample.scan));
@@ -74,9 +90,10 @@ bool run_sample(PlanContext& context, GroupSample& sample, GroupingPlan& plan) {
   context.release_stage(scan);
   const std::optional<std::vector<Bytes>> reports = context.wait_for_round(round);
   if (!reports) return false;
+  auto ranges = decode_message<GroupRanges>(reports->at(0));
+  if (ranges.splitters.empty() && sample.round.parameters.min_part_count > 1) avoid_undivided_shuffle(plan);
   CombinerOptions& output =
       plan.rounds.size() > 1 ? plan.rounds.end()[-2].parameters.output.value() : plan.scan.parameters.output;
-  auto ranges = decode_message<GroupRanges>(reports->at(0));
   output.splitters = std::move(ranges.splitters);
   output.partition_count = output.splitters.size() / sample.round.parameters.splitter_word_count + 1;
   plan.rounds.back().task_count = output.partition_count;

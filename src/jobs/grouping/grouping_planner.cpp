@@ -29,6 +29,7 @@ constexpr size_t kPreferredRowsPerPartition = 256;
 constexpr double kMaxTasksPerSlot = 8;
 constexpr double kPreferredTaskRowCount = 500'000;
 constexpr double kMaxTaskCount = 16'384;
+constexpr uint32_t kMinUnrepeatablePartCount = 3;
 constexpr double kSampledRowsPerPart = 1024;
 constexpr double kMinSampledRowCount = 262'144;
 constexpr double kMaxProbeDiskShare = 0.05;  // Of the free space, for the sample of a GroupProbe.
@@ -429,6 +430,9 @@ class GroupingPlanner {
                                    .slot_count = slot_count_,
                                    .max_part_count = round.task_count}};
     GroupSplitterParameters& parameters = sample.round.parameters;
+    // The loss of a full shuffle's only task takes a spare round.
+    if (round.is_full_shuffle && plan_.rounds.size() + !plan_.samples_in_first_round >= job_.round_budget)
+      parameters.min_part_count = std::min(kMinUnrepeatablePartCount, round.task_count);
     if (spec_.slice_rank_count > 0) {
       parameters.split_policy = {
           .worker_count = cluster_.worker_count,

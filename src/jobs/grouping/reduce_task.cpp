@@ -357,14 +357,18 @@ Bytes choose_group_splitters(TaskContext& context) {
     if (key_count % interval == 0)
       std::copy_n(input.get_row().begin(), word_count, &keys[key_count / interval * word_count]);
   }
-  const uint64_t part_count = parameters.choose_part_count(static_cast<double>(key_count) * parameters.rows_per_key);
+  const uint64_t part_count =
+      std::max(parameters.min_part_count,
+               parameters.choose_part_count(static_cast<double>(key_count) * parameters.rows_per_key));
   std::vector<Word> splitters;
   const Word* previous = keys.data();
-  for (uint64_t part = 1; part < part_count; ++part) {
-    const Word* key = &keys[key_count * part / part_count / interval * word_count];
+  const auto add_splitter = [&](uint64_t key_index) {
+    const Word* key = &keys[key_index / interval * word_count];
     if (!is_row_equal(std::exchange(previous, key), key, parameters.splitter_word_count))
       splitters.append_range(Row(key, parameters.splitter_word_count));
-  }
+  };
+  for (uint64_t part = 1; part < part_count && key_count > 0; ++part) add_splitter(key_count * part / part_count);
+  if (splitters.empty() && parameters.min_part_count > 1 && key_count > 0) add_splitter(key_count - 1);
   if (const auto& policy = parameters.split_policy) {
     const SampledKeys sampled_keys{.words = Row(keys.data(), divide_rounding_up(key_count, interval) * word_count),
                                    .word_count = word_count,

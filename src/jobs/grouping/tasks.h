@@ -23,6 +23,7 @@ struct GroupSplitterParameters {
   double rows_per_key = 1;  // The most rows that one sampled key stands for.
   uint32_t slot_count = 1;  // The tasks that the cluster runs at once.
   uint32_t max_part_count = 1;
+  uint32_t min_part_count = 1;  // Above 1, one part results only if all retained keys are equal.
   std::optional<SplitPolicy> split_policy;
 
   uint32_t choose_part_count(double row_count) const;

@@ -17,6 +17,9 @@ using enum OrderMethod;
 
 constexpr double kMaxRunRowCount = 1 << 26;
 constexpr uint64_t kMaxHourPieceCount = 256;
+constexpr double kMinFullShuffleShare = 0.5;  // Of the records, which the spooled buckets exceed.
+// The loss of a full shuffle's only task would take a round of the budget.
+constexpr uint32_t kMinFullShuffleRunCount = 3;
 
 // The tag of a summary. Summaries can be added only if their tags are equal.
 struct KeptLayout {
@@ -185,9 +188,12 @@ class IncrementalOrderExecution : private OrderExecution {
     }
     size_t run_count = buckets.size();
     if (series_[index].is_sampled()) {
-      run_count = passes_[index].run_count > 0
-                      ? passes_[index].run_count
-                      : std::min<size_t>(run_count, count_runs(state.spooled_share * plan_.record_count));
+      const uint32_t min_count = state.spooled_share > kMinFullShuffleShare
+                                     ? std::min(kMinFullShuffleRunCount, plan_.cluster.worker_count)
+                                     : 1;
+      const uint32_t preferred_count = std::max(min_count, count_runs(state.spooled_share * plan_.record_count));
+      run_count =
+          passes_[index].run_count > 0 ? passes_[index].run_count : std::min<size_t>(run_count, preferred_count);
     }
     std::vector<KeptRun> runs(1);
     for (uint32_t run = 1; run <= run_count; ++run) {
@@ -266,12 +272,17 @@ class IncrementalOrderExecution : private OrderExecution {
       const double row_count = estimate_row_count(index, summary_round, demand_index);
       const std::vector<KeptRun> runs = divide_buckets(index);
       for (size_t task = 0; const KeptRun& run : runs) {
-        if (run.partition_index != 1) task = std::ranges::min_element(task_row_counts) - task_row_counts.begin();
+        // The runs of one series go to different tasks, as far as there are any.
+        const auto get_load = [&](size_t other) {
+          return std::pair(tasks[other].runs.contains(demand_index), task_row_counts[other]);
+        };
+        if (run.partition_index != 1) task = std::ranges::min(std::views::iota(size_t{0}, tasks.size()), {}, get_load);
         tasks[task].runs[demand_index].push_back(run);
         task_row_counts[task] += 1 + row_count / runs.size();
       }
       const bool is_full_shuffle = (series.method == kGather || series.is_sampled()) &&
-                                   states_[index].spooled_share > 0.5 && row_count > plan_.record_count / 2.0;
+                                   states_[index].spooled_share > kMinFullShuffleShare &&
+                                   row_count > plan_.record_count / 2.0;
       for (const OrderJob& job : series.jobs) {
         round.jobs.push_back(job.index);
         if (is_full_shuffle) round.full_shuffle_jobs.push_back(job.index);
