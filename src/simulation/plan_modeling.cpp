@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/message.h"
+#include "jobs/sort/row_count.h"
 #include "jobs/sort/tasks.h"
 #include "planning/hardware_cost.h"
 #include "sort/external_sorter.h"
@@ -153,11 +154,17 @@ class PlanModeler {
 
   // Models a sample, or a group of sorts.
   StepModel model_recorded_step(const PlanRecorder::Step& recorded) const {
-    StepModel step{.scan = model_scan(recorded.scan, 1),
+    // A count reads the sign, and about one word for its filters.
+    const bool is_count = recorded.scan.function == kRowCountScanFunction;
+    StepModel step{.scan = model_scan(recorded.scan, is_count ? 2.0 / dataset_.schema.get_word_count() : 1),
                    .overlapped_step_count = recorded.overlapped_step_count,
                    .required_delivered_step_count = recorded.required_delivered_step_count};
     for (const RoundSpec& round : recorded.rounds) {
-      round.part_outputs.empty() ? add_sample_round(step, round) : add_part_round(step, round);
+      if (is_count) {
+        add_round(step, round, {.bytes = 1.0 * sizeof(uint64_t) * cluster_.worker_count});
+      } else {
+        round.part_outputs.empty() ? add_sample_round(step, round) : add_part_round(step, round);
+      }
     }
     if (recorded.scan.function == kWindowScanFunction) {
       const auto parameters = decode_message<RouteParameters>(recorded.scan.parameters);

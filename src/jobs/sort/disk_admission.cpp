@@ -38,7 +38,8 @@ std::optional<double> probe_size_ratio(PlanContext& context, const SampledJob& s
                              .stage = plan_task_probe(stage, sampled.job.layout.schema.get_word_count()),
                              .task_parameters = std::vector<Bytes>(1),
                              .window_index = index,
-                             .window_count = window_count}),
+                             .window_count = window_count,
+                             .extends_plan = true}),
         sort.window);
     context.release_stage(scan);
   }

@@ -10,6 +10,7 @@
 #include "base/message.h"
 #include "jobs/sort/disk_admission.h"
 #include "jobs/sort/result.h"
+#include "jobs/sort/row_count.h"
 #include "planning/time_estimate.h"
 
 namespace tercet {
@@ -33,7 +34,6 @@ struct SampledShuffle {
   std::vector<std::vector<PartReport>> reports;  // By job, then by part.
   bool has_ended = false;                        // Its jobs were cancelled or aborted.
   bool is_incremental = false;
-  bool reads_key_ranges = false;
 };
 
 struct ShuffleWindow {
@@ -171,13 +171,25 @@ class SortPlanRun {
            sizing.is_faster_than_scratch(group.shuffle_bytes, scan_share, 1.0 / static_cast<double>(bin_count));
   }
 
+  void add_expected_counts(const Shuffles& members) {
+    std::vector<SortSpec> counted_specs;
+    for (const auto& shuffle : members) {
+      for (const SortJob* job : shuffle->jobs) {
+        if (shuffle->is_incremental || job->has_filter) {
+          counted_specs.push_back(job->spec);
+        } else {
+          expected_counts_[job->spec.get_first_job()] = dataset_.record_count;
+        }
+      }
+    }
+    expected_counts_.merge(count_selected_rows(context_, counted_specs, dataset_.schema, cluster_));
+  }
+
   void run_ordered_windows(const Shuffles& members) {
+    add_expected_counts(members);
     const WindowSizing& sizing = members[0]->sizing->get_window_sizing();
     std::vector<StorageOrder> orders;
-    for (const auto& shuffle : members) {
-      orders.emplace_back(shuffle->sort, dataset_);
-      shuffle->reads_key_ranges = true;
-    }
+    for (const auto& shuffle : members) orders.emplace_back(shuffle->sort, dataset_);
     // A window goes to the disk if other tasks need its memory.
     const double window_bytes = std::min(
         sizing.get_window_bytes(), disk_.get_window_bytes() / static_cast<double>(sizing.get_open_window_count()));
@@ -421,10 +433,10 @@ class SortPlanRun {
   void check_input_count(JobIndex job, std::span<const PartReport> reports) {
     uint64_t count = 0;
     for (const PartReport& report : reports) count += report.input.record_count;
-    if (count == dataset_.record_count) return;
+    if (count == expected_counts_.at(job)) return;
     context_.fail_job(
         job, format_text("the sorted output failed verification: the key windows read {} records; expected {}", count,
-                         dataset_.record_count));
+                         expected_counts_.at(job)));
   }
 
   void finish_stage(SampledShuffle& shuffle, StageId stage) {
@@ -438,9 +450,8 @@ class SortPlanRun {
     }
     if (shuffle.reports[0].size() < shuffle.sort.shape.counts.part_count) return;
     const SortSpec& spec = shuffle.sort.spec;
-    for (const auto& [job, output, reports] : std::views::zip(shuffle.jobs, spec.outputs, shuffle.reports)) {
-      if (shuffle.reads_key_ranges && !shuffle.is_incremental && !job->has_filter)
-        check_input_count(output.job, reports);
+    for (const auto& [output, reports] : std::views::zip(spec.outputs, shuffle.reports)) {
+      if (expected_counts_.contains(output.job)) check_input_count(output.job, reports);
       finish_sort_job(context_, spec, output, dataset_.schema, stage, reports);
     }
     shuffle.reports.clear();
@@ -458,6 +469,7 @@ class SortPlanRun {
   const DatasetProfile& dataset_;
   const ClusterProfile& cluster_;
   DiskBudget disk_;
+  std::map<JobIndex, uint64_t> expected_counts_;  // The input rows of the jobs in ordered windows.
   std::deque<ScanGroup> open_groups_;
   std::deque<ScanGroup> finished_groups_;  // Their files remain until their parts are exported.
 };

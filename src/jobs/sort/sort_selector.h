@@ -18,11 +18,11 @@ class SortSelector {
   // until the next selection, also by `filters`.
   std::span<const uint16_t> select_rows(const SortSpec& spec, const ScannedBlock& scanned, BlockView& block,
                                         ScanFilters& filters, size_t first_filter);
-
- private:
+  // Returns those of `rows` that are not `kept`.
   std::span<const uint16_t> remove_kept_rows(const KeptRows& kept, const uint64_t* sequences, BlockView& block,
                                              std::span<const uint16_t> rows);
 
+ private:
   Array<uint16_t> rows_;
 };
 

@@ -1,5 +1,6 @@
 #include "jobs/sort/tasks.h"
 
+#include "jobs/sort/row_count.h"
 #include "record/checksum.h"
 #include "record/codec.h"
 
@@ -47,6 +48,8 @@ void RecordTotals::add_totals(const RecordTotals& other) {
 TaskFunctionTable list_sort_task_functions() {
   return {{"sort.sample", create_sample_consumer},
           {"sort.splitters", choose_splitters},
+          {kRowCountScanFunction, create_row_count_consumer},
+          {kRowCountSumFunction, sum_row_counts},
           {"sort.route", create_route_consumer},
           {kWindowScanFunction, create_route_consumer},
           {"sort.part", sort_part}};
