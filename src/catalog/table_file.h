@@ -6,6 +6,9 @@
 
 namespace tercet {
 
+// Starts the error of a task that cannot fetch a table.
+inline constexpr std::string_view kUnreadableTableMessage = "a stored table cannot be read";
+
 // From a worker to the leader.
 struct LocateTableRequest {
   static constexpr std::string_view kMethod = "table.locate";

@@ -162,9 +162,10 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
     std::ranges::move(family_result.plans, std::back_inserter(result.plans));
   }
   set_scratch_shares(result, get_free_disk_bytes(remaining_cluster));
-  for (auto& [index, estimate] : result.estimates) {
+  for (const JobSpec& job : manifest.jobs) {
+    JobEstimate& estimate = result.estimates.at(job.index);
     for (std::string* reason : {&estimate.invalid_reason, &estimate.refusal_reason}) {
-      if (!reason->empty()) *reason = format_text("job \"{}\": {}", manifest.jobs[index].name, *reason);
+      if (!reason->empty()) *reason = format_text("job \"{}\": {}", job.name, *reason);
     }
   }
   return result;

@@ -30,9 +30,10 @@ class Participant {
       selector_ = RangeSelector(declaration_, context_.get_schema().get_word_count());
       driver_memory_ = {context_.get_memory(),
                         slots_.size() * get_scan_driver_thread_bytes(context_.get_schema(), declaration_.filters)};
-      first_filter_index_ = scan_filters.size();
-      scan_filters.append_range(declaration_.filters);
     });
+    first_filter_index_ = scan_filters.size();
+    scan_filters.append_range(declaration_.filters);
+    if (!is_active()) check_filters(scan_filters);
   }
 
   bool is_active() const { return is_active_; }
@@ -77,6 +78,13 @@ class Participant {
   void finish_scan() {
     driver_memory_ = {};
     run_step([&] { consumer_->finish_scan(); });
+  }
+
+  // Fails the task unless its filters compile. An inactive task's filters are then cleared in `scan_filters`.
+  void check_filters(std::span<std::string> scan_filters) {
+    run_step([&] { const FilterSet filters(get_unlimited_budget(), context_.get_schema(), declaration_.filters); });
+    if (is_active()) return;
+    for (const size_t index : list_filter_indexes()) scan_filters[index].clear();
   }
 
   void poll_cancellation() {
@@ -348,9 +356,17 @@ ScanOutcome run_scan(std::span<const ScanTask> tasks, const ScanEnvironment& env
         check_invariant(!participant.is_active() || participant.get_declaration().block_kind == block_kind,
                         "the tasks of a shared scan declare different block kinds");
       }
-      SharedScan scan(tasks[0].context.get_schema(), participants, filters, block_kind, environment);
-      run_in_parallel(thread_count, std::bind_front(&SharedScan::scan_on_thread, &scan));
-      outcome.damaged_segments = scan.get_damaged_segments();
+      const Schema& schema = tasks[0].context.get_schema();
+      std::optional<SharedScan> scan;
+      try {
+        scan.emplace(schema, participants, filters, block_kind, environment);
+      } catch (const Error&) {  // One task's filter can need a table that is lost.
+        if (participants.size() == 1) throw;
+        for (Participant& participant : participants) participant.check_filters(filters);
+        scan.emplace(schema, participants, filters, block_kind, environment);
+      }
+      run_in_parallel(thread_count, std::bind_front(&SharedScan::scan_on_thread, &*scan));
+      outcome.damaged_segments = scan->get_damaged_segments();
     }
   } catch (...) {
     for (Participant& participant : participants) participant.record_failure(std::current_exception());

@@ -153,10 +153,12 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
 
 PlanningResult BatchRun::plan_revision(uint32_t revision) const {
   const auto& jobs = table_->get_submission().revisions.at(revision - 1).jobs;
-  // The planner skips invalid jobs, and queue_plans ignores their estimates.
-  Manifest manifest = table_->get_manifest();
-  for (const JobSpec& job : manifest.jobs) {
-    if (!jobs.contains(job.index)) manifest.invalid_reasons.try_emplace(job.index);
+  const Manifest& whole_manifest = table_->get_manifest();
+  Manifest manifest;
+  for (const JobIndex index : jobs | std::views::keys) {
+    manifest.jobs.push_back(whole_manifest.jobs.at(index));
+    if (whole_manifest.invalid_reasons.contains(index))
+      manifest.invalid_reasons[index] = whole_manifest.invalid_reasons.at(index);
   }
   return plan_batch(manifest, table_->get_planning_inputs().value().datasets, table_->get_cluster_profile(revision),
                     table_->get_sort_reuses(revision));
@@ -175,25 +177,31 @@ void BatchRun::revise_plans() {
   }
   const ClusterProfile latest_cluster = table_->get_cluster_profile(submission.revisions.size());
   const std::optional<ClusterProfile> lower_cluster = try_lower_memory_cap(services_, latest_cluster);
-  PlanningInputs inputs{.cluster = lower_cluster.value_or(latest_cluster)};
-  PlanRevision revision;
+  // Each job that needs its own plan has its own revision. The others share one, which has no key.
+  std::map<std::optional<JobIndex>, std::pair<PlanRevision, SortReuses>> revisions;
   for (JobEntry& job : table_->list_jobs()) {
     if (!needs_revision(job) && !(lower_cluster && job.rounds.empty() && job.can_be_revised())) continue;
+    auto& [revision, sort_reuses] = revisions[job.needs_own_plan ? std::optional(job.spec.index) : std::nullopt];
     DiscardedWork& work = revision.jobs[job.spec.index] = job.measure_discarded_work(services_.scheduler);
     if (!job.reuse) continue;
-    SortReuse& reuse = inputs.sort_reuses[job.spec.index] = *job.reuse;
+    SortReuse& reuse = sort_reuses[job.spec.index] = *job.reuse;
     if (job.lost_days.empty() && !(has_other_release && snapshots_.contains(job.spec.dataset))) continue;
     // The first plan has shuffled less than the job's input, since it omitted the kept days.
     if (!reuse.has_lost_days && work.shuffle_count > job.discarded_work.shuffle_count) --work.shuffle_count;
     reuse = revise_sort_reuse(job.spec, *snapshots_.at(job.spec.dataset), reuse, job.lost_days);
   }
-  revision.planning_inputs = encode_planning_inputs(inputs);
-  spdlog::info("plans_revised batch={} job_count={}", submission.id, revision.jobs.size());
-  table_->add_revision(std::move(revision));
+  const uint32_t first_revision = submission.revisions.size() + 1;
+  for (auto& [revision, sort_reuses] : revisions | std::views::values) {
+    revision.planning_inputs = encode_planning_inputs(
+        {.cluster = lower_cluster.value_or(latest_cluster), .sort_reuses = std::move(sort_reuses)});
+    spdlog::info("plans_revised batch={} job_count={}", submission.id, revision.jobs.size());
+    table_->add_revision(std::move(revision));
+  }
   lock.unlock();
   BatchStore(services_.store).write_submission(submission);
   evaluate_failpoint("batch.after_revision");
-  queue_plans(plan_revision(submission.revisions.size()), submission.revisions.size(), false);
+  for (uint32_t revision = first_revision; revision <= submission.revisions.size(); ++revision)
+    queue_plans(plan_revision(revision), revision, false);
 }
 
 void BatchRun::queue_plans(PlanningResult planning, uint32_t revision, bool is_resumed) {

@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "base/message.h"
+#include "catalog/table_file.h"
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/summaries/plan_reuse_context.h"
@@ -30,6 +31,11 @@ bool has_traffic(const StageMeasurement& checkpoint, uint64_t JobMeasurement::* 
 
 bool may_have_read_input(const StageMeasurement& checkpoint) {
   return has_traffic(checkpoint, &JobMeasurement::transferred_bytes) || !checkpoint.unmeasured_attempts.empty();
+}
+
+// Any other abort is caused by the cluster, and would recur for each job alone.
+bool may_be_caused_by_one_job(const StageFailure& failure) {
+  return !failure.is_abort || failure.message.contains(kUnreadableTableMessage);
 }
 
 // Each release numbers a batch's plans from 0, and a revision belongs to one release.
@@ -89,10 +95,12 @@ PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table
 
 void PlanRun::run_plan() {
   Error error(ErrorCode::kInternal, "the plan ended without a result");
+  bool has_failed = false;
   try {
     plan_.run(*this);
   } catch (const std::exception& exception) {
     error = convert_exception(exception);
+    has_failed = error.get_code() != ErrorCode::kConflict;
   }
   reuse_context_.reset();
   scheduler_.close_plan(id_);
@@ -100,7 +108,8 @@ void PlanRun::run_plan() {
   for (const JobIndex index : plan_.jobs) {
     update_job(index, [&](JobEntry& job) {
       if (submission_.repair && job.parts) finish_repair(job);
-      if (job.lifecycle.get_state() == JobState::kRunning) job.lifecycle.end_with_error(kind, error.what());
+      if (job.lifecycle.get_state() == JobState::kRunning && !(has_failed && try_separate_job(job)))
+        job.lifecycle.end_with_error(kind, error.what());
     });
   }
   wait_until([&] { return have_all_jobs_ended(); });
@@ -121,6 +130,14 @@ JobEntry* PlanRun::find_active_job(JobIndex index) {
 bool PlanRun::needs_revision(const StageStatus& status) const {
   return (status.failure || status.stall_reason.contains("out of memory")) && !submission_.repair &&
          try_lower_memory_cap(services_, cluster_);
+}
+
+bool PlanRun::try_separate_job(JobEntry& job) {
+  if (plan_.jobs.size() == 1 || submission_.repair || !job.can_be_revised() ||
+      job.measure_discarded_work(scheduler_).shuffle_count + job.estimate.planned_rounds > job.spec.round_budget)
+    return false;
+  job.needs_revision = job.needs_own_plan = true;
+  return true;
 }
 
 bool PlanRun::have_all_jobs_ended() {
@@ -173,10 +190,11 @@ void PlanRun::check_stages() {
       if (job == nullptr) continue;
       if (is_outdated && job->can_be_revised()) {
         job->needs_revision = true;
-      } else if (failure && (submission_.repair || !job->try_replace_lost_summary(failure->message))) {
-        job->lifecycle.end_with_error(failure->is_abort ? OutcomeKind::kAborted : OutcomeKind::kFailed,
-                                      failure->message);
+        continue;
       }
+      if (!failure || (!submission_.repair && job->try_replace_lost_summary(failure->message))) continue;
+      if (may_be_caused_by_one_job(*failure) && try_separate_job(*job)) continue;
+      job->lifecycle.end_with_error(failure->is_abort ? OutcomeKind::kAborted : OutcomeKind::kFailed, failure->message);
     }
   }
   stall_time_ = is_stalled ? std::optional(stall_time_.value_or(Clock::now())) : std::nullopt;
@@ -398,6 +416,7 @@ StageId PlanRun::start_round(RoundSpec round) {
   evaluate_failpoint("round.before_open");
   ledger_.open_stage(id, definition.parameter_hash);
   evaluate_failpoint("round.after_open");
+  for (const StageId stage : std::exchange(deferred_releases_, {})) release_stage(stage);
 
   const auto lock = table_->lock_jobs();
   track_stage(round, definition);
@@ -431,6 +450,7 @@ void PlanRun::track_stage(const RoundSpec& round, const StageDefinition& definit
     if (job == nullptr || round.window_index > 0) continue;
     // This checks the budget again, since retries may have been charged while the ledger entry was written.
     job->lifecycle.open_round(round.name);
+    if (round.extends_plan) ++job->estimate.planned_rounds;
     if (!job->lifecycle.has_outcome()) job->rounds.push_back(budget_round);
   }
   for (const auto [output_index, output] : std::views::enumerate(round.part_outputs)) {
@@ -482,6 +502,11 @@ std::optional<std::vector<Bytes>> PlanRun::wait_for_reports(StageId round) {
   if (!result.reports) wait_until([&] { return !is_stage_needed_after_failover(*stages_.at(round)); });
   ledger_.close_stage(round, result);
   return std::move(result.reports);
+}
+
+void PlanRun::release_stage(StageId stage) {
+  if (ledger_.has_unwritten_result(stage)) return deferred_releases_.push_back(stage);
+  scheduler_.release_stage(id_, stage);
 }
 
 void PlanRun::wait_for_release(StageId stage) {

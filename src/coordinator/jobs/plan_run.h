@@ -32,7 +32,7 @@ class PlanRun final : public PlanContext {
   StageId define_scan(StageSpec stage) override;
   StageId start_round(RoundSpec round) override;
   std::optional<std::vector<Bytes>> wait_for_round(StageId round) override;
-  void release_stage(StageId stage) override { scheduler_.release_stage(id_, stage); }
+  void release_stage(StageId stage) override;
   void wait_for_release(StageId stage) override;
   ReuseContext& get_reuse_context() override {
     return reuse_context_ ? *reuse_context_ : PlanContext::get_reuse_context();
@@ -67,6 +67,8 @@ class PlanRun final : public PlanContext {
   JobEntry* find_active_job(JobIndex index);
   // Returns whether `status` shows a failure, and a worker's memory cap is lower than the plan assumes.
   bool needs_revision(const StageStatus& status) const;
+  // For a failure that any of the plan's jobs may have caused. Returns whether the job will run again, alone.
+  bool try_separate_job(JobEntry& job);
   void check_budgets(const RoundSpec& round);
   std::optional<uint32_t> count_spare_rounds(const RoundSpec& round, StageId id);
   void track_stage(const RoundSpec& round, const StageDefinition& definition);
@@ -98,6 +100,8 @@ class PlanRun final : public PlanContext {
   std::vector<uint64_t> parameter_hashes_;  // By StageId.
   std::map<StageId, std::vector<StageId>> consumers_;
   std::map<StageId, size_t> appended_checksum_counts_;  // See AttemptStatus::report.
+  // Released rounds whose reports are not in the ledger yet. A new leader would need their attempts.
+  std::vector<StageId> deferred_releases_;
   bool is_opening_extra_round_ = false;
   std::optional<Clock::time_point> stall_time_;
   std::shared_ptr<std::atomic<bool>> has_permit_request_ = std::make_shared<std::atomic<bool>>();

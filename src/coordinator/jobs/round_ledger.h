@@ -16,12 +16,13 @@ class RoundLedger {
   // writes none.
   RoundLedger(MetadataStore& store, std::string key_prefix, bool is_resumed, bool is_durable);
 
-  // These two are for the plan's own thread.
+  // These three are for the plan's own thread.
   // Durable on return. Throws kConflict if the stage was opened before with another `parameter_hash`, and
   // kCancelled after close_ledger.
   void open_stage(StageId stage, uint64_t parameter_hash);
   // The result becomes durable with the next open_stage; until then nothing depends on it.
   void close_stage(StageId stage, const StageResult& result) { unwritten_results_[stage] = result; }
+  bool has_unwritten_result(StageId stage) const { return unwritten_results_.contains(stage); }
 
   // The remaining methods are thread-safe.
   // Returns once nothing can write an entry, which would outlive the ledger's deletion.
