@@ -57,6 +57,8 @@ struct CommitConditions {
   int64_t modification_time = INT64_MAX;  // The latest of the files, in Unix milliseconds.
   std::string replaced_ingest_id;         // If not empty, the commit also undoes this ingest.
   std::vector<EarlierChecksums> earlier_checksums;  // One for each earlier schema.
+  SinceVersion<7> since_version_7;
+  bool requires_dataset = false;  // The commit must not create it, since it retracts from the one that the client saw.
 };
 
 // What an ingest takes from its dataset unless the user overrides it.

@@ -71,8 +71,9 @@ InputOptions resolve_input_options(const IngestArguments& arguments, CommandCont
   if (arguments.is_dry_run && context.cluster_location.empty()) return options;
   const auto [defaults, checksum_key] = describe_ingest_target(context.get_cluster(), arguments.dataset);
   options.checksum_key = checksum_key;
+  options.needs_existing_dataset = options.is_retraction && !options.schema;
   if (!defaults) {
-    check_input(!options.is_retraction || options.schema,
+    check_input(!options.needs_existing_dataset,
                 "--retract: dataset \"{}\" does not exist; to create it with retractions, pass --schema",
                 arguments.dataset);
     return options;

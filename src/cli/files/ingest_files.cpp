@@ -170,6 +170,7 @@ class IngestAttempt {
                            return file.status ? file.status->modification_time : INT64_MAX;
                          }));
     conditions.earlier_checksums = list_earlier_checksums(selection_.files);
+    conditions.requires_dataset = selection_.options.needs_existing_dataset && get_cluster_feature_version() >= 7;
     const auto commit_batch = [&](RegistryView& registry) {
       conditions.guard = make_guard(registry);
       return session.commit_batch(describe_provenance(registry), conditions);

@@ -240,9 +240,10 @@ void IngestService::check_upload_open(const CommitUploadRequest& request) const 
     throw_error(ErrorCode::kConflict, "batch \"{}\" is not stored, because its upload has expired; repeat the ingest",
                 ingest.ingest_id);
   }
-  // The client skipped rows below a watermark of a dataset that has since been dropped.
+  // The client retracts from a dataset that has since been dropped, or skipped rows below its watermark.
   const Dataset* dataset = find_dataset(ingest);
-  if (request.watermark > get_ingest_watermark(dataset)) {
+  if ((dataset == nullptr && request.conditions.requires_dataset) ||
+      request.watermark > get_ingest_watermark(dataset)) {
     throw_error(ErrorCode::kConflict,
                 "batch \"{}\" is not stored, because dataset \"{}\" was dropped; repeat the ingest", ingest.ingest_id,
                 ingest.dataset);

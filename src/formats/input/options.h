@@ -40,6 +40,7 @@ struct InputOptions {
   bool has_inferred_types = false;  // Set by the reader if it chose the types from the first rows.
   bool allows_truncation = false;
   bool is_retraction = false;
+  bool needs_existing_dataset = false;  // Set for a retraction that takes its schema from the dataset.
   // Whether to multiply counters by a sampling rate field. By default, the file's writer decides.
   std::optional<bool> applies_sampling_rate;
   std::vector<std::string> scaled_columns;     // The rate applies to these columns, whatever their names,

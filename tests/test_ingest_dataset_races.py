@@ -1,14 +1,9 @@
-"""Open bugs of ingest. Each has a note in journal/."""
+"""An ingest whose dataset changes before its commit."""
 
 import signal
 
-import pytest
 from support.cluster import read_process_state, wait_until
 from support.storage import finish_ingest, generate_rows, ingest_rows
-
-
-def mark_open_bug(journal_name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/{journal_name}.md")
 
 
 def start_paused_file_ingest(cluster, path, *options):
@@ -38,7 +33,6 @@ def test_skip_stored_detects_a_commit_with_the_previous_schema(start_cluster):
     assert get_record_count(cluster) == 101
 
 
-@mark_open_bug("retraction-recreates-dropped-dataset")
 def test_retraction_that_overlaps_a_drop_creates_no_dataset(start_cluster):
     cluster = start_cluster()
     table = generate_rows(100, seed=1)
@@ -46,6 +40,6 @@ def test_retraction_that_overlaps_a_drop_creates_no_dataset(start_cluster):
     process = start_paused_file_ingest(cluster, cluster.write_table(table), "--retract")
     cluster.run_command("dataset", "drop", "t")
     process.send_signal(signal.SIGCONT)
-    cluster.finish_command(process, expected_status=None)
+    assert "was dropped" in cluster.finish_command(process, expected_status=None).stderr
 
     assert cluster.run_json("dataset", "list")["datasets"] == []
