@@ -12,6 +12,16 @@ namespace {
 
 // The workers keep a round's reports, outside every task's budget, until the plan releases the round.
 constexpr size_t kMaxOpenRoundCount = 2;
+// The share of the free disk space for the open rounds' input. Their spills can take as much again, and their
+// summaries three times as much.
+constexpr double kMaxShuffleDiskShare = 0.22;
+constexpr double kMaxIncrementalDiskShare = 0.11;
+
+double sum_expected_bytes(const auto& entries) {
+  double size = 0;
+  for (const auto& entry : entries) size += entry.expected_bytes;
+  return size;
+}
 
 class BatchRunner {
  public:
@@ -47,6 +57,7 @@ class BatchRunner {
 
   struct OpenRound {
     StageId id = 0;
+    double expected_bytes = 0;
     std::vector<std::vector<Partition>> task_partitions;
     // Only for incremental jobs. The steps are as before their division into slices.
     std::vector<Step> steps;
@@ -60,16 +71,30 @@ class BatchRunner {
     while (!open_rounds_.empty()) finish_oldest_round();
   }
 
-  void start_round(std::span<const Step> steps, bool is_repetition) {
+  // Starts several rounds if the steps do not fit the disks together. Their sizes are known only after their slices.
+  void start_round(const std::span<const Step> whole_steps, bool is_repetition) {
     OpenRound round;
+    std::span<const Step> steps = whole_steps;
     std::vector<Step> sliced_steps;
     if (summaries_) {
       round.steps.assign_range(steps);
       steps = sliced_steps = round.steps;
       round.summaries = std::make_unique<SummaryRound>(summaries_->plan_round(sliced_steps));
     }
+    const double max_bytes =
+        (summaries_ ? kMaxIncrementalDiskShare : kMaxShuffleDiskShare) * resources_.get_disk_bytes();
+    round.expected_bytes = sum_expected_bytes(steps);
+    if (round.expected_bytes > max_bytes && steps.size() > 1) {
+      const auto step_count = static_cast<size_t>(static_cast<double>(steps.size()) * max_bytes / round.expected_bytes);
+      for (const std::span<const Step> group :
+           whole_steps | std::views::chunk(std::clamp<size_t>(step_count, 1, steps.size() - 1)))
+        start_round(group, is_repetition);
+      return;
+    }
     std::vector<PackedScan> scans = pack_scans(steps, resources_);
-    if (open_rounds_.size() == kMaxOpenRoundCount) finish_oldest_round();
+    while (open_rounds_.size() == kMaxOpenRoundCount ||
+           (!open_rounds_.empty() && sum_expected_bytes(open_rounds_) + round.expected_bytes > max_bytes))
+      finish_oldest_round();
     std::vector<StageId> scan_ids;
     for (PackedScan& scan : scans) {
       const auto demand_indexes =

@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "jobs/sketches/algorithm.h"
+#include "jobs/sketches/round_builder.h"
 #include "sketch/f2_estimator.h"
 
 namespace tercet::statistics {
@@ -49,13 +50,16 @@ std::vector<uint32_t> list_kept_buckets(std::vector<RankedBucket> buckets, size_
   return indexes;
 }
 
-// Returns the netted gross weight of each of `buckets` that a summary lacks.
+// Returns a lower bound on the netted gross weight of each of `buckets` that a summary lacks.
 std::map<uint32_t, Uint128> list_incomplete_buckets(std::span<const uint32_t> buckets,
                                                     std::span<const Report> reports) {
   std::map<uint32_t, Uint128> weights;
   for (const auto [index, bucket] : std::views::enumerate(buckets)) {
     if (reports[0].is_bucket_incomplete.at(index) == 0) continue;
-    for (const Report& report : reports) weights[bucket] += report.gross_weights[index];
+    const size_t weight_index = weights.size();
+    Uint128& weight = weights[bucket];
+    for (const Report& report : reports)
+      weight += report.gross_weights.empty() ? 0 : report.gross_weights.at(weight_index);
   }
   return weights;
 }
@@ -252,7 +256,8 @@ class F2Algorithm final : public Algorithm {
     const std::vector<uint32_t>& buckets = split_->heavy_buckets;
     Step step = build_square_step("net", {{bucket_count_, buckets}}, estimate_bucket_load(buckets.size()));
     if (!get_resources().is_incremental) return step;
-    step.max_report_bytes = step.reductions.size() * buckets.size() * sizeof(Uint128);
+    step.max_report_bytes = std::min(step.reductions.size() * buckets.size() * sizeof(Uint128),
+                                     get_max_round_bytes(get_resources().cluster));
     step.is_repetition = is_repetition;
     step.accepts_missing_keys = !is_repetition;
     step.kept_filter_bytes = kept_buckets_.size() * sizeof(uint32_t);

@@ -5,6 +5,7 @@
 
 #include "base/message.h"
 #include "jobs/sketches/algorithm.h"
+#include "jobs/sketches/round_builder.h"
 
 namespace tercet::statistics {
 namespace {
@@ -80,16 +81,19 @@ class HeavyHittersAlgorithm final : public Algorithm {
   bool has_retractions() const { return get_resources().retraction_count > 0 || get_query().may_have_negative_weights; }
   bool can_resample() const { return has_retractions() && get_query().job.round_budget >= 3 && !is_resampled_; }
   NetLayout get_net_layout() const { return {true, static_cast<uint32_t>(key_layout_.get_packed_word_count())}; }
-  uint64_t get_item_bytes() const {
-    return sizeof(uint32_t) + key_layout_.get_packed_word_count() * 8 + sizeof(Int128);
+  uint64_t get_item_bytes(size_t word_bytes = sizeof(Word)) const {
+    return sizeof(uint32_t) + key_layout_.get_packed_word_count() * word_bytes + sizeof(Int128);
   }
 
   CounterRows choose_rows() const {
     const bool is_large = get_resources().record_count > kMaxSingleRowRecordCount;
     const auto bucket_count = static_cast<uint64_t>(
         std::max(2048.0, (is_large ? kLargeBucketsPerHeavyKey : kMinBucketsPerHeavyKey) / get_query().phi));
+    // Round 2 has up to 4 bytes of bucket filters per bucket, beside the job's filter and tables.
+    const uint64_t parameter_bytes = get_resources().cluster.max_parameter_bytes;
+    const uint64_t free_bytes = parameter_bytes - get_query().job.where.size() - get_prefix_table_bytes(get_query());
     const uint64_t max_bucket_count = std::min({get_resources().get_max_table_bytes(get_query()) / sizeof(uint32_t),
-                                                get_resources().cluster.max_parameter_bytes / 8, uint64_t{1} << 24});
+                                                parameter_bytes / 8, free_bytes / 6, uint64_t{1} << 24});
     const uint64_t row_size = std::min(std::bit_ceil(bucket_count), std::bit_floor(max_bucket_count));
     // Retractions lower the threshold of a heavy key, and a narrow row leaves less room for the sampling error.
     const auto insertion_count = static_cast<double>(get_resources().record_count - get_resources().retraction_count);
@@ -184,9 +188,10 @@ class HeavyHittersAlgorithm final : public Algorithm {
     step.is_full_shuffle = is_full_shuffle;
     // Keys are spread by their hash. Within the job's limit, a partition fills its list with probability below e^-32.
     const double mean_size = static_cast<double>(max_item_count_) / step.reductions.size();
-    max_list_size_ = std::min<uint64_t>(max_item_count_ + 1, mean_size + 8 * std::sqrt(mean_size) + 40);
-    for (Reduction& reduction : step.reductions) reduction.max_list_size = max_list_size_;
-    step.max_report_bytes = std::min(max_item_count, max_list_size_ * step.reductions.size()) * get_item_bytes();
+    const uint64_t max_list_size = std::min<uint64_t>(max_item_count_ + 1, mean_size + 8 * std::sqrt(mean_size) + 40);
+    for (Reduction& reduction : step.reductions) reduction.max_list_size = max_list_size;
+    step.max_report_bytes =
+        std::min(max_item_count, max_list_size * step.reductions.size()) * get_item_bytes(kMaxHeavyKeyWordBytes);
     return step;
   }
 
@@ -194,7 +199,7 @@ class HeavyHittersAlgorithm final : public Algorithm {
     std::vector<HeavyKey> keys;
     for (const Report& report : reports) {
       keys.append_range(report.heavy_keys);
-      if (keys.size() > max_item_count_ || report.heavy_keys.size() == max_list_size_) {
+      if (keys.size() > max_item_count_ || report.has_too_many_keys) {
         return Failure{
             format_text("the keys that reach phi={} of total_weight={} exceed the limit of {} items; raise phi",
                         get_query().phi, *total_weight_, max_item_count_)};
@@ -205,7 +210,11 @@ class HeavyHittersAlgorithm final : public Algorithm {
 
   Json format_items(std::span<const HeavyKey> keys) const {
     std::vector<std::pair<Int128, std::vector<Word>>> items;  // The negated weight, then the key.
-    for (const HeavyKey& key : keys) items.emplace_back(-key.weight, key_layout_.unpack_key(key.packed_key));
+    for (const HeavyKey& key : keys) {
+      std::vector<Word> packed_key;
+      for (ByteSpan bytes = key.packed_key; !bytes.empty();) packed_key.push_back(read_varint(bytes));
+      items.emplace_back(-key.weight, key_layout_.unpack_key(packed_key));
+    }
     std::ranges::sort(items);
     Json result = {{"total_weight", format_text("{}", *total_weight_)}, {"items", Json::array()}, {"confidence", 1.0}};
     for (const auto& [negated_weight, key] : items) {
@@ -221,7 +230,6 @@ class HeavyHittersAlgorithm final : public Algorithm {
                                             kMaxItemListBytes / get_item_bytes());
   bool is_resampled_ = false;
   bool is_listing_ = false;
-  uint64_t max_list_size_ = 0;
   std::optional<Int128> total_weight_;
 };
 

@@ -177,10 +177,13 @@ struct ReduceParameters {
   uint64_t buffer_bytes = 0;  // Input beyond this is spilled.
   uint64_t table_bytes = 0;
   std::map<uint32_t, std::vector<BucketFilter>> bucket_filters;  // Step::summary_filters, by Reduction::demand_index.
+  std::map<uint32_t, Bytes> weighed_buckets;                     // Step::is_bucket_weighed, likewise.
 };
 
+inline constexpr size_t kMaxHeavyKeyWordBytes = 10;
+
 struct HeavyKey {
-  std::vector<Word> packed_key;
+  Bytes packed_key;  // A varint for each word, since zeros pad strings.
   Int128 weight = 0;
 };
 
@@ -203,10 +206,12 @@ struct Report {
   std::vector<uint64_t> heavy_bucket_bits;
   uint32_t max_heavy_key_count = 0;  // Saturates.
   std::vector<HeavyKey> heavy_keys;
+  bool has_too_many_keys = false;  // They would fill Reduction::max_list_size, so `heavy_keys` is empty.
   bool has_negative_keys = false;
   // Only for an incremental job.
   std::vector<uint64_t> kept_bucket_bits;
-  std::vector<Uint128> gross_weights;      // With `joins_signs`: at most the netted records', by bucket of the filter.
+  // With `joins_signs`: at most the netted records', by bucket of the filter. A task reports only the weighed buckets.
+  std::vector<Uint128> gross_weights;
   std::vector<SliceSample> slice_samples;  // Of a pilot, in the order of SummarySeries::slice_indexes.
   // The plan sets it in a job's first report: for each bucket of the filter, 1 if a summary lacks its keys.
   Bytes is_bucket_incomplete;

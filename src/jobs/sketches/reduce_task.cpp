@@ -84,6 +84,15 @@ class PartitionReducer {
     }
   }
 
+  void add_heavy_key(std::span<const Word> packed_key, Int128 weight) {
+    report_.has_too_many_keys |= report_.heavy_keys.size() + 1 >= reduction_.max_list_size;
+    if (report_.has_too_many_keys) return report_.heavy_keys.clear();
+    Bytes bytes(kMaxVarintBytes * packed_key.size());
+    uint8_t* end = bytes.data();
+    for (const Word word : packed_key) end = write_varint(word, end);
+    report_.heavy_keys.push_back({Bytes(bytes.data(), end), weight});
+  }
+
   void report_keys(const NetTable& table) {
     const Int128 heavy_threshold = reduction_.kind == ReductionKind::kListHeavyKeys ? get_heavy_threshold() : 0;
     for (size_t index = 0; index < table.get_entry_count(); ++index) {
@@ -93,9 +102,8 @@ class PartitionReducer {
       report_.has_negative_keys |= entry.weight < 0 && report_.gross_weights.empty();
       if (reduction_.kind == ReductionKind::kSumKeySquares) {
         report_.square_sum.add_square(entry.weight);
-      } else if (reduction_.kind == ReductionKind::kListHeavyKeys && entry.weight >= heavy_threshold &&
-                 report_.heavy_keys.size() < reduction_.max_list_size) {
-        report_.heavy_keys.push_back({{std::from_range, entry.packed_key}, entry.weight});
+      } else if (reduction_.kind == ReductionKind::kListHeavyKeys && entry.weight >= heavy_threshold) {
+        add_heavy_key(entry.packed_key, entry.weight);
       }
     }
   }
@@ -108,6 +116,14 @@ class PartitionReducer {
   Report report_;
   std::optional<SummaryMerger> merger_;
 };
+
+std::vector<Uint128> select_weights(std::span<const Uint128> weights, ByteSpan is_selected) {
+  std::vector<Uint128> selected_weights;
+  for (const auto [weight, flag] : std::views::zip(weights, is_selected)) {
+    if (flag != 0) selected_weights.push_back(weight);
+  }
+  return selected_weights;
+}
 
 void read_partitions(TaskContext& context, StageId scan, SliceNumbering numbering,
                      std::map<Partition, PartitionInput>& inputs, PartialLog& log) {
@@ -151,7 +167,8 @@ Bytes run_reduce_task(TaskContext& context) {
   for (const Reduction& reduction : reductions) {
     PartitionReducer reducer(context.get_memory(), parameters.table_bytes, log, inputs.at(reduction.partition));
     if (access) reducer.use_summaries(*access, summaries.value(), parameters.bucket_filters.at(reduction.demand_index));
-    report.reports.push_back(reducer.reduce_input());
+    std::vector<Uint128>& weights = report.reports.emplace_back(reducer.reduce_input()).gross_weights;
+    if (access) weights = select_weights(weights, parameters.weighed_buckets.at(reduction.demand_index));
   }
   if (access) report.summaries = access->get_report();
   return encode_message(report);

@@ -129,7 +129,10 @@ PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> 
           static_cast<uint64_t>(std::min(2 * max_input_bytes, max_buffer_bytes)) + PartialLog::kMinBufferBytes,
       .table_bytes = static_cast<uint64_t>(std::min<double>(table_bytes, resources.reducer_table_bytes))};
   if (summaries != nullptr) {
-    for (const Step& step : steps) parameters.bucket_filters[step.reductions.at(0).demand_index] = step.summary_filters;
+    for (const Step& step : steps) {
+      parameters.bucket_filters[step.reductions.at(0).demand_index] = step.summary_filters;
+      parameters.weighed_buckets[step.reductions.at(0).demand_index] = step.is_bucket_weighed;
+    }
   }
   round.name = boost::join(names, "+");
   round.inputs = std::move(scan_ids);

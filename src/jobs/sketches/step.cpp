@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "planning/disk_demand.h"
 #include "sketch/pending_updates.h"
 
 namespace tercet::statistics {
@@ -106,6 +107,11 @@ uint64_t Resources::get_max_table_bytes(const Query& query) const {
   return std::max(thread_bytes - std::min(thread_bytes, overhead_bytes), thread_bytes / 8);
 }
 
+double Resources::get_disk_bytes() const {
+  constexpr double kMinMemoryShare = 1.0 / 16;
+  return std::max(get_free_disk_bytes(cluster), kMinMemoryShare * cluster.task_memory_bytes * cluster.worker_count);
+}
+
 Step build_counter_step(std::string name, const Query& query, const Resources& resources, CounterRows rows,
                         Reduction reduction) {
   const CounterRange bucket{rows.kind, rows.bucket_count, 0, 1};
@@ -169,7 +175,6 @@ Step build_netting_step(std::string name, const Query& query, const Resources& r
     netting.key_multiplier = mix_bits(query.job.seed) | 1;
   }
   const auto producer_count = static_cast<double>(resources.producer_count);
-  const double entry_count = estimate_entry_count(query, resources, netting, load);
   Step step{.name = std::move(name), .query = &query};
   step.load = load;
   step.expected_bytes = estimate_netting_bytes(query, resources, netting, load);
@@ -178,10 +183,12 @@ Step build_netting_step(std::string name, const Query& query, const Resources& r
       std::clamp(kMinPartialBytes * producer_count, kPartitionBytes, resources.cluster.memory_cap_bytes / 4.0);
   const double max_partition_count =
       netting.is_pilot ? 1 : std::max(kMinPartitionLimit, 2.0 * resources.cluster.worker_count);
-  step.is_full_shuffle = !netting.is_pilot && resources.record_count > kMaxSmallRecordCount &&
-                         entry_count >= kMinFullShuffleShare * resources.record_count;
+  step.is_full_shuffle = is_full_shuffle(resources, netting, step.expected_bytes);
+  // The summaries of a growing dataset's days can have all keys.
+  const bool may_become_full = resources.is_incremental && resources.record_count <= kMaxGrowingRecordCount &&
+                               is_full_shuffle(resources, netting, INFINITY);
   // Otherwise one lost task would be charged a whole round.
-  const double min_partition_count = step.is_full_shuffle ? 2 : 1;
+  const double min_partition_count = step.is_full_shuffle || may_become_full ? 2 : 1;
   uint32_t partition_count =
       std::clamp(std::ceil(step.expected_bytes / partition_bytes), min_partition_count, max_partition_count);
   // A partition then overlaps few of a summary that another night has written.
@@ -217,6 +224,11 @@ double estimate_counter_bytes(const Step& step, const Resources& resources, doub
 double estimate_netting_bytes(const Query& query, const Resources& resources, const NettingSpec& netting,
                               NettingLoad load) {
   return estimate_entry_count(query, resources, netting, load) * (netting.layout.get_min_entry_bytes() + 1);
+}
+
+bool is_full_shuffle(const Resources& resources, const NettingSpec& netting, double size) {
+  return !netting.is_pilot && resources.record_count > kMaxSmallRecordCount &&
+         size / (netting.layout.get_min_entry_bytes() + 1) >= kMinFullShuffleShare * resources.record_count;
 }
 
 void size_net_table(Step& step, const Resources& resources, NettingLoad load) {

@@ -43,6 +43,8 @@ struct Resources {
 
   // Returns the memory that one table of `query` may take in a scan thread, in any step.
   uint64_t get_max_table_bytes(const Query& query) const;
+  // Returns the workers' free disk space, or a size whose shuffles stay in memory if that is more.
+  double get_disk_bytes() const;
 
   Schema schema;
   uint64_t record_count;
@@ -92,7 +94,9 @@ struct Step {
   bool is_repetition = false;         // It computes the last step again, because its summaries lacked too many.
   std::vector<SliceScan> slices;
   std::vector<BucketFilter> summary_filters;  // Of the keys that the reducers take from the summaries.
-  double kept_bytes = 0;                      // Of the summaries that the reducers read.
+  // Report::is_bucket_incomplete, or empty if the gross weights of those buckets would exceed `max_report_bytes`.
+  Bytes is_bucket_weighed;
+  double kept_bytes = 0;  // Of the summaries that the reducers read.
 
   double get_partition_bytes() const { return expected_bytes / reductions.size(); }
 };
@@ -119,6 +123,8 @@ double estimate_counter_bytes(const Step& step, const Resources& resources, doub
 // Returns the size of the partials that the producers send for `load`.
 double estimate_netting_bytes(const Query& query, const Resources& resources, const NettingSpec& netting,
                               NettingLoad load);
+// Returns whether a netting step that sends `size` bytes is a full shuffle.
+bool is_full_shuffle(const Resources& resources, const NettingSpec& netting, double size);
 // Sizes the producers' table and buffer of a netting step for `load`.
 void size_net_table(Step& step, const Resources& resources, NettingLoad load);
 

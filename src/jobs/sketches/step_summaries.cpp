@@ -13,6 +13,8 @@ constexpr uint16_t kKernelVersion = 2;
 // A few workers hold all summaries of a day, so a step with larger ones keeps none.
 constexpr double kMaxSummaryBytes = kGiB;
 constexpr uint64_t kMaxSampleDivisor = 4;
+// Of the free disk space, for one of the up to three copies of a plan's new summaries. Its later rounds need the rest.
+constexpr double kMaxWrittenDiskShare = 0.15;
 
 // Hashes what the merged chunks of a step depend on, beyond the job's fields.
 uint64_t hash_step(const Step& step) {
@@ -100,7 +102,11 @@ SummaryDemand describe_demand(const Step& step) {
 }  // namespace
 
 SummaryRound StepSummaries::plan_round(std::span<Step> steps) {
-  SummaryRound round = planner_.plan_round({std::from_range, std::views::transform(steps, describe_demand)});
+  std::vector demands(std::from_range, std::views::transform(steps, describe_demand));
+  if (static_cast<double>(written_bytes_) > kMaxWrittenDiskShare * resources_.get_disk_bytes()) {
+    for (SummaryDemand& demand : demands) demand.unkept_reason = "the disks have no space for its summaries";
+  }
+  SummaryRound round = planner_.plan_round(std::move(demands));
   for (uint32_t index = 0; index < steps.size(); ++index) slice_step(round, index, steps[index]);
   return round;
 }
@@ -118,8 +124,12 @@ void StepSummaries::slice_step(SummaryRound& round, uint32_t demand_index, Step&
   }
   if (netting != nullptr && step.select_slice_keys) step.summary_filters = netting->bucket_filters;
   // Separate signs slow the scan, and only tighten the bound on an incomplete bucket.
-  if (step.accepts_missing_keys)
-    netting->separates_signs = std::ranges::contains(round.get_merged_tag(demand_index), 1);
+  if (step.accepts_missing_keys) {
+    const Bytes& is_incomplete = round.get_merged_tag(demand_index);
+    const uint64_t weight_count = step.reductions.size() * std::ranges::count(is_incomplete, 1);
+    netting->separates_signs = weight_count > 0;
+    if (weight_count * sizeof(Uint128) <= step.max_report_bytes) step.is_bucket_weighed = is_incomplete;
+  }
   // A thread samples by its own weight in one slice, which is a small share of the job's.
   const uint64_t summary_count = series.kept_summaries.size() + series.slice_indexes.size();
   for (Aggregation& aggregation : step.aggregations | std::views::values) {
@@ -155,7 +165,11 @@ void StepSummaries::slice_step(SummaryRound& round, uint32_t demand_index, Step&
     for (const auto member : {&NettingLoad::record_count, &NettingLoad::key_count, &NettingLoad::hot_key_count})
       max_load.*member = std::max(max_load.*member, keys.load.*member);
   }
-  if (netting != nullptr) size_net_table(step, resources_, max_load);
+  if (netting == nullptr) return;
+  size_net_table(step, resources_, max_load);
+  // The slices omit the kept days, but can have more keys than the step.
+  step.is_full_shuffle = (step.is_full_shuffle && series.kept_summaries.empty()) ||
+                         is_full_shuffle(resources_, *netting, step.expected_bytes);
 }
 
 std::set<uint32_t> StepSummaries::finish_round(const SummaryRound& round, std::span<const Step> steps,
@@ -167,6 +181,9 @@ std::set<uint32_t> StepSummaries::finish_round(const SummaryRound& round, std::s
     for (const auto& [slice_index, sample] :
          std::views::zip(round.get_series(index).slice_indexes, job_reports.at(job)[0].slice_samples))
       pilots_[job][round.get_slice(slice_index)] = sample;
+  }
+  for (const SummaryReport& report : summary_reports) {
+    for (const WrittenSummary& written : report.written_summaries | std::views::values) written_bytes_ += written.size;
   }
   return planner_.finish_round(round, summary_reports);
 }

@@ -27,6 +27,7 @@ class StepSummaries {
   SummaryPlanner planner_;
   const Resources& resources_;
   std::map<JobIndex, std::map<RecordExtent, SliceSample>> pilots_;
+  uint64_t written_bytes_ = 0;  // Of one copy of the plan's new summaries.
 };
 
 }  // namespace tercet::statistics
