@@ -11,6 +11,6 @@ keys. The second ingest's guard has only the keys of the current schema (`make_g
 `src/cli/files/ingest_files.cpp`), and `may_miss_repeat` (`src/coordinator/storage/ingest_service.cpp`) checks only the
 opposite order.
 
-**Test.** `test_skip_stored_detects_a_commit_with_the_previous_schema` in `tests/test_open_core_finds.py`.
+**Test.** `test_skip_stored_detects_a_commit_with_the_previous_schema` in `tests/test_ingest_dataset_races.py`.
 
 **Fix.** An ingest with a batch ID has a guard too, so `may_miss_repeat` makes it start again with the current schema.

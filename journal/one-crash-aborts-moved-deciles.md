@@ -9,6 +9,8 @@ repeated its full shuffle 1 times". Release 0.4.0 does the same.
 spools such a bucket and a new bracket. Together they make a full shuffle without a spare round. `count_runs` gives it one task while its rows fit one
 worker, and a lost task counts its whole input.
 
-**Test.** `test_moved_deciles_have_no_task_whose_loss_exceeds_the_budget` in `tests/test_open_nightly_finds.py`. It checks the rounds, and kills no worker.
+**Fix.** A series that spools over half of the records has up to three runs, and its runs go to different tasks.
 
-**Open.**
+**Cost.** Two more tasks and summary partitions for such a series.
+
+**Test.** `last_round_faults: moved_deciles_survive_one_crash`.

@@ -8,6 +8,6 @@ succeed, and the dataset exists again, with only retractions. Either serial orde
 **Cause.** Only the client checks that the dataset exists, once, before its upload (`src/cli/files/ingest.cpp`). The
 commit does not require the dataset that the client saw, and creates a missing one.
 
-**Test.** `test_retraction_that_overlaps_a_drop_creates_no_dataset` in `tests/test_open_core_finds.py`.
+**Fix.** Such a commit has the condition `requires_dataset`, and the leader refuses it as "dropped". The field belongs to feature version 7, so it takes effect after `cluster finalize`.
 
-**Status.** Open.
+**Test.** `ingest_dataset_races: retraction_that_overlaps_a_drop_creates_no_dataset`.

@@ -4,9 +4,12 @@ import concurrent.futures
 import shutil
 import time
 
+import numpy as np
+import pyarrow as pa
 import pytest
 from support.cluster import wait_until
 from support.data import build_table, generate_flows, generate_links
+from support.disks import limit_free_space, mount_small_disks
 from support.failpoint_gate import FailpointGate
 from support.http_api import send_request
 
@@ -113,3 +116,17 @@ def test_jobs_succeed_after_a_failover_that_discards_their_cancellation(start_cl
     reports = cluster.run_json("batch", "wait", "night", expected_status=None)["jobs"]
     assert [report["error"] for report in reports if report["state"] != "succeeded"] == []
     assert [report["result"]["record_count"] for report in reports] == [5_000] * len(jobs)
+
+
+def test_a_sort_with_a_probe_uses_at_most_its_planned_rounds(start_cluster):
+    cluster = start_cluster(memory="128MiB")
+    mount_small_disks(cluster, cluster.list_process_ids("worker"), "96m")
+    random, row_count = np.random.default_rng(1), 500_000
+    columns = {f"run_{index}": np.repeat(random.integers(0, 2**63, 10), row_count // 10) for index in range(12)}
+    columns["key"] = np.repeat(random.integers(0, 2**24, row_count // 64 + 1), 64)[:row_count]
+    cluster.ingest_files("t", [cluster.write_table(pa.table(columns))])
+    cluster.wait_until_healthy()
+    limit_free_space(cluster, 12_000_000)
+    (report,) = cluster.run_batch([{"name": "sorted", "kind": "sort", "dataset": "t", "key": ["key"]}])["jobs"]
+    assert [entry["name"] for entry in report["round_details"]] == ["sample", "probe", "route"]
+    assert report["rounds"]["planned"] == 3

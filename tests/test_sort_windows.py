@@ -81,12 +81,17 @@ def test_time_partitions_have_the_rows_of_the_plain_sort(cluster, dataset, field
     assert pa.concat_tables(parts).equals(rows.take(np.argsort(bins, kind="stable")))
 
 
-def test_block_that_no_window_reads_fails_the_sort(start_cluster, flows):
+@pytest.mark.parametrize(
+    "fields",
+    [{}, {"where": "packets != 7"}, {"incremental": True, "partition_by": ["start_time/1d"]}],
+    ids=["plain", "filtered", "incremental"],
+)
+def test_block_that_no_window_reads_fails_the_sort(start_cluster, flows, fields):
     cluster = start_cluster(2, "64MiB")
     cluster.ingest_table("flows", flows, FLOW_SCHEMA)
     for name in ("sort.force_windows", "bug.skip_window_block"):
         cluster.set_failpoint(name, "enable")
-    process = cluster.start_batch([build_sort("plain", FLOW_KEY)], cluster.create_path())
+    process = cluster.start_batch([build_sort("sort", FLOW_KEY, **fields)], cluster.create_path())
     assert "the key windows read" in str(cluster.finish_batch(process, expected_status=1)["jobs"][0])
 
 

@@ -142,3 +142,19 @@ def test_now_is_kept_by_a_restart_a_reattach_and_reruns(start_cluster):
     for options in [[], ["--workers", 2, "--records", "flows=1e6"]]:
         job = make_count_job("flows", "end_time > 'now-1h'") if options else make_count_job("times", "time > 'now'")
         assert cluster.run_json("plan", cluster.write_json({"jobs": [job]}), *options)["jobs"][0]["state"] == "planned"
+
+
+def test_the_values_of_ranks_may_be_relative_times(cluster):
+    flows = generate_recent_flows()
+    ingest_flows(cluster, "ranked", flows)
+    job = {"name": "ranks", "kind": "ranks", "dataset": "ranked"}
+    report = cluster.run_batch([job | {"column": "start_time", "values": ["now-15m", "TODAY-3d", "2000-01-01"]}])
+    now = report["submit_unix_ms"]
+    assert [rank["less"] for rank in report["jobs"][0]["result"]["ranks"]] == [
+        sum(flow[0] < bound for flow in flows) for bound in (now - 900_000, (now // DAY - 3) * DAY, 0)
+    ]
+    (report,) = cluster.run_batch([job | {"column": "note", "values": ["today"]}])["jobs"]
+    assert report["result"]["ranks"][0]["less"] == 20_000
+    manifest_path = cluster.write_json({"jobs": [job | {"column": "start_time", "values": ["now-1x"]}]})
+    (report,) = cluster.run_json("run", manifest_path, expected_status=None)["jobs"]
+    assert report["is_invalid"] and 'field "values"' in report["error"]

@@ -1,0 +1,51 @@
+"""The statistics of one plan share the workers' free disk space."""
+
+import pytest
+from support.commands import try_jobs
+from support.daily_log import DailyLog
+from support.disks import mount_small_disks
+
+RECORD_COUNT = 1_000_000
+
+
+def start_with_records(start_cluster, memory):
+    """Return a cluster whose disks of 48 MiB are a quarter full."""
+    cluster = start_cluster(3, memory=memory)
+    mount_small_disks(cluster, cluster.list_process_ids("worker"), "48m")
+    log = DailyLog(cluster, "t")
+    for day in range(20):
+        log.ingest_days([day], RECORD_COUNT // 20)
+    cluster.wait_until_healthy()
+    return cluster
+
+
+def build_jobs(kind, job_count):
+    job = {"kind": kind, "dataset": "t", "key": ["flow"]}
+    return [job | {"name": f"job{index}", "seed": index} for index in range(job_count)]
+
+
+@pytest.mark.parametrize(
+    ("kind", "job_count", "memory", "is_incremental"),
+    [("f2", 12, "256MiB", False), ("distinct", 20, "64MiB", True), ("f2", 12, "64MiB", True)],
+)
+def test_jobs_that_do_not_fit_together_take_turns(start_cluster, kind, job_count, memory, is_incremental):
+    cluster = start_with_records(start_cluster, memory)
+    jobs = build_jobs(kind, job_count)
+    reports = try_jobs(cluster, jobs, incremental=is_incremental, stall_timeout_seconds=20)
+    assert {report["error"] for report in reports.values()} == {None}
+    for job in (jobs[0], jobs[-1]):
+        assert (
+            try_jobs(cluster, [job], incremental=is_incremental)[job["name"]]["result"]
+            == reports[job["name"]]["result"]
+        )
+
+
+def test_an_incremental_round_is_a_full_shuffle_only_if_it_sends_many_keys(start_cluster):
+    cluster = start_cluster(3, memory="256MiB")
+    log = DailyLog(cluster, "t")
+    for day in range(20):
+        log.ingest_days([day], RECORD_COUNT // 20)
+    cluster.wait_until_healthy()
+    for is_first_night in (True, False):
+        details = try_jobs(cluster, build_jobs("distinct", 1), incremental=True)["job0"]["round_details"][1]
+        assert details["is_full_shuffle"] == (details["bytes_sent"] > 8 * RECORD_COUNT) == is_first_night, details
