@@ -34,6 +34,19 @@ def test_a_percentile_moves_onto_a_frequent_value(cluster, has_retractions, perc
             cluster.run_checked_batch(jobs)
 
 
+@pytest.mark.parametrize("extreme_times", [[-(2**63), 2**63 - 1], [1 - 2**63], [2**63 - 1]], ids=str)
+@pytest.mark.parametrize("is_near", [False, True])
+def test_time_percentiles_are_right_with_the_least_and_greatest_times(cluster, extreme_times, is_near):
+    dataset = f"extreme-{len(extreme_times)}-{extreme_times[0] > 0}-{is_near}"
+    first_time = min(extreme_times[0], 2**63 - DAY_MS) if is_near else 20_000 * DAY_MS
+    times = np.concatenate([first_time + 400 * np.arange(200_000), extreme_times])
+    cluster.ingest_table(dataset, build_table(SCHEMA, {"time": times, "bytes": np.arange(len(times))}), SCHEMA)
+    jobs = [make_job(dataset, column="time"), make_job(dataset, column="time", name="some", where="bytes < 150000")]
+    expected = cluster.run_batch([job | {"incremental": False} for job in jobs])["jobs"]
+    for _ in range(2):
+        assert [job["result"] for job in cluster.run_batch(jobs)["jobs"]] == [job["result"] for job in expected]
+
+
 def test_a_moved_median_needs_no_full_shuffle_and_is_kept_for_the_next_night(cluster):
     generator, jobs = np.random.default_rng(1), [make_job("moved", percentiles=[50])]
     ingest_day(cluster, "moved", 0, generator.integers(2**40, size=400_000))

@@ -155,7 +155,10 @@ class OrderPlanner {
       const Word minimum = std::max(series.bounds[0].minimum, dataset_.watermark.value_or(1) - 1);
       const Word first_hour = minimum - (minimum - encode_i64(0) % kHourMilliseconds) % kHourMilliseconds;
       const Word hour_count = (std::max(series.bounds[0].maximum, minimum) - first_hour) / kHourMilliseconds + 1;
-      if (hour_count <= kMaxHourCount) {
+      // The bounds of the first and last hour and day must not wrap around.
+      constexpr Word kMargin = 48 * kHourMilliseconds;
+      if (hour_count <= kMaxHourCount && minimum >= kMargin &&
+          std::max(series.bounds[0].maximum, minimum) <= ~kMargin) {
         series.method = kHours;
         for (Word hour = 0; hour <= hour_count; ++hour)
           series.layout.boundaries.push_back(first_hour + hour * kHourMilliseconds);
