@@ -1,6 +1,6 @@
-# One job failed the others of its plan or scan (SS1, SS2, SS4, LD9)
+# One job failed the others of its plan or scan (SS1, SS4, LD9)
 
-**Found by** the testers of shared scans (models).
+**Found by** the statistics tester, and the tester of leads (models).
 
 **Symptom.** `components` jobs with large tables failed each other. A `heavy_hitters` job with a very large filter failed the batch's statistics. A lost stored table aborted jobs that did not use it.
 

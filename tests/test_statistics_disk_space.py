@@ -1,4 +1,4 @@
-"""The statistics of one plan share the workers' free disk space."""
+"""Statistics and other jobs that could share a plan also share the workers' free disk space."""
 
 import pytest
 from support.commands import try_jobs
@@ -49,3 +49,20 @@ def test_an_incremental_round_is_a_full_shuffle_only_if_it_sends_many_keys(start
     for is_first_night in (True, False):
         details = try_jobs(cluster, build_jobs("distinct", 1), incremental=True)["job0"]["round_details"][1]
         assert details["is_full_shuffle"] == (details["bytes_sent"] > 8 * RECORD_COUNT) == is_first_night, details
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        {"kind": "components", "columns": ["flow", "bytes"]},
+        {"kind": "percentiles", "column": "flow", "percentiles": [50], "rounds": 2},
+        {"kind": "heavy_hitters", "key": ["flow"], "phi": 0.01, "rounds": 1},
+    ],
+    ids=lambda job: job["kind"],
+)
+def test_filtered_full_shuffles_take_turns(start_cluster, job):
+    cluster = start_with_records(start_cluster, "64MiB")
+    jobs = [job | {"name": f"job{index}", "dataset": "t", "where": f"bytes != {41 + index}"} for index in range(24)]
+    reports = try_jobs(cluster, jobs, stall_timeout_seconds=20)
+    assert {report["error"] for report in reports.values()} == {None}
+    assert try_jobs(cluster, jobs[-1:])["job23"]["result"] == reports["job23"]["result"]

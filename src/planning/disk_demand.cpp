@@ -17,6 +17,11 @@ double get_free_disk_bytes(const ClusterProfile& cluster) {
   return static_cast<double>(cluster.free_disk_bytes) * cluster.worker_count;
 }
 
+double get_shuffle_space_bytes(const ClusterProfile& cluster) {
+  constexpr double kMinMemoryShare = 1.0 / 16;
+  return std::max(get_free_disk_bytes(cluster), kMinMemoryShare * cluster.task_memory_bytes * cluster.worker_count);
+}
+
 void subtract_free_disk_bytes(ClusterProfile& cluster, double size) {
   cluster.free_disk_bytes -= std::min(cluster.free_disk_bytes, static_cast<uint64_t>(size / cluster.worker_count));
 }

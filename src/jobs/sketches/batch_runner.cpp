@@ -6,6 +6,7 @@
 #include "base/message.h"
 #include "jobs/sketches/round_builder.h"
 #include "jobs/sketches/step_summaries.h"
+#include "planning/disk_demand.h"
 
 namespace tercet::statistics {
 namespace {
@@ -82,7 +83,7 @@ class BatchRunner {
       round.summaries = std::make_unique<SummaryRound>(summaries_->plan_round(sliced_steps));
     }
     const double max_bytes =
-        (summaries_ ? kMaxIncrementalDiskShare : kMaxShuffleDiskShare) * resources_.get_disk_bytes();
+        (summaries_ ? kMaxIncrementalDiskShare : kMaxShuffleDiskShare) * get_shuffle_space_bytes(resources_.cluster);
     round.expected_bytes = sum_expected_bytes(steps);
     if (round.expected_bytes > max_bytes && steps.size() > 1) {
       const auto step_count = static_cast<size_t>(static_cast<double>(steps.size()) * max_bytes / round.expected_bytes);

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "planning/disk_demand.h"
 #include "sketch/pending_updates.h"
 
 namespace tercet::statistics {
@@ -105,11 +104,6 @@ uint64_t Resources::get_max_table_bytes(const Query& query) const {
   const uint64_t thread_bytes = task_bytes / scan_thread_count;
   const uint64_t overhead_bytes = std::max(kTypicalOverheadBytes, query.scan_overhead_bytes);
   return std::max(thread_bytes - std::min(thread_bytes, overhead_bytes), thread_bytes / 8);
-}
-
-double Resources::get_disk_bytes() const {
-  constexpr double kMinMemoryShare = 1.0 / 16;
-  return std::max(get_free_disk_bytes(cluster), kMinMemoryShare * cluster.task_memory_bytes * cluster.worker_count);
 }
 
 Step build_counter_step(std::string name, const Query& query, const Resources& resources, CounterRows rows,

@@ -43,8 +43,6 @@ struct Resources {
 
   // Returns the memory that one table of `query` may take in a scan thread, in any step.
   uint64_t get_max_table_bytes(const Query& query) const;
-  // Returns the workers' free disk space, or a size whose shuffles stay in memory if that is more.
-  double get_disk_bytes() const;
 
   Schema schema;
   uint64_t record_count;

@@ -4,6 +4,7 @@
 
 #include "base/message.h"
 #include "base/units.h"
+#include "planning/disk_demand.h"
 
 namespace tercet::statistics {
 namespace {
@@ -103,7 +104,7 @@ SummaryDemand describe_demand(const Step& step) {
 
 SummaryRound StepSummaries::plan_round(std::span<Step> steps) {
   std::vector demands(std::from_range, std::views::transform(steps, describe_demand));
-  if (static_cast<double>(written_bytes_) > kMaxWrittenDiskShare * resources_.get_disk_bytes()) {
+  if (static_cast<double>(written_bytes_) > kMaxWrittenDiskShare * get_shuffle_space_bytes(resources_.cluster)) {
     for (SummaryDemand& demand : demands) demand.unkept_reason = "the disks have no space for its summaries";
   }
   SummaryRound round = planner_.plan_round(std::move(demands));
