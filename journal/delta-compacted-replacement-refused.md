@@ -7,6 +7,6 @@ files", and asks for files that the table no longer has. 0.4.0 replaces the batc
 
 **Cause.** `check_replaced_files` requires at least as many files as the batch had.
 
-**Fix.** The comparison is omitted if the input consists of all current files of one table. It still applies to a single partition's directory.
+**Fix.** All current files of a table stand for [that table's files](delta-replacement-removes-other-table.md) of the batch, whatever their number. The comparison still applies to a single partition's directory.
 
 **Test.** `test_a_compacted_table_replaces_its_batch_of_new_files` in `tests/test_ingest_delta_history.py`.

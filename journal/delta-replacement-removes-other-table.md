@@ -8,4 +8,9 @@
 **Cause, by reading.** `is_whole_table`, from [another fix](delta-compacted-replacement-refused.md), bypasses the comparison of the file counts without checking that the batch
 had only that table.
 
-**Open.** No fix was tried, and no test is written yet.
+**Fix.** The batch's entry has the file count of each of its tables. A whole table stands for exactly its own files of the batch, and the other files
+are compared by their number. So a table that has gained files does not stand for another one either.
+
+**Cost.** 16 bytes per table. A batch that was stored without these counts is compared by its total, so after a compaction it needs `dataset undo`.
+
+**Test.** `test_one_table_does_not_replace_a_batch_of_two` in `tests/test_ingest_delta_history.py`.

@@ -11,6 +11,6 @@ the undo.
 **Fix.** It also calls it if the versions with that checksum and path that are not undone outnumber `count_retractions`. Versions
 from other paths do not count, so one of two equal files can still be retracted and corrected. `--replace` is unaffected.
 
-**Limit.** An edit of the first row is not detected in this state, since the history is keyed by the first record.
+[A later fix](undone-retraction-hides-edit.md) also detects an edit of the first row.
 
 **Test.** `ingest_version_history: an_edited_file_is_refused_after_its_duplicate_was_removed`.

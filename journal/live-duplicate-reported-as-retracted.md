@@ -9,14 +9,9 @@ follow. When the file grows, `--skip-stored` says that its rows were retracted, 
 **Cause.** `count_retractions` includes undone retractions, and has no result once the log is full. `describe_stored_prefix` then
 treats every duplicate as cancelled.
 
-**Fix.** The repetition of an undone retraction replaces it in the log, if it is the last entry. If the count is unknown and there
-are several duplicates, `is_removal_exact` is cleared: the error says that some or all rows were removed, and names a remedy for
-each case.
+**Fix.** The count comes from a list of [events](undone-second-ingest-loses-rows.md), which has every retraction with its ingest.
 
-**Failed attempt.** Clearing `is_removal_exact` for any two simultaneous duplicates also changed the error after both were
-retracted, which `a_file_grows_after_both_duplicates_were_retracted` caught.
-
-**Limit.** An undone retraction still counts if another file of retractions came before its repetition. After 256 later files of
-retractions, the grown file is refused, where 0.4.0 stores its new rows.
+**Failed attempts.** Replacing an undone retraction in the log worked only if it was the last entry. Treating an unknown count as an inexact
+removal refused a file whose new rows 0.4.0 stores.
 
 **Test.** `ingest_version_history: a_file_with_a_retracted_duplicate_is_not_reported_as_retracted`.

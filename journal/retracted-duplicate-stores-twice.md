@@ -7,7 +7,6 @@ retracted, and the advised ingest stores them twice. Release 0.4.0 stores only t
 
 **Cause.** In `describe_stored_prefix`, one retraction cancels every version with its checksum.
 
-**Fix.** Each logged retraction cancels one version that was stored in full. `may_be_retracted` then requires enough retractions
-for the duplicate too. After 256 further files of retractions the count is unknown, and the file is refused as before.
+**Fix.** Each logged retraction cancels one version that was stored in full. `may_be_retracted` ignores those retractions.
 
 **Test.** `ingest_repeated_batches: a_file_grows_after_its_duplicate_was_retracted`, `a_file_grows_after_both_duplicates_were_retracted`.

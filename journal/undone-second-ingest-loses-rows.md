@@ -5,4 +5,14 @@
 **Symptom.** Store [1, 2, 3], retract it, store it with a new batch ID, and undo that. Once the file is [1, 2, 3, 4], `--skip-stored` leaves only [4], with status 0.
 0.4.0 does the same.
 
-**Open.** No fix was tried, and no test is written yet.
+**Cause.** The registry had one entry for the retractions of some records. A later retraction overwrote it, and an ingest of those records erased it, so
+the undo of either could not bring the earlier state back.
+
+**Fix.** Each retraction, and each ingest that follows one, is an event in a numbered list, and the undone events are ignored. `list_version_states` is the
+one function that decides from them which versions are live: a retraction cancels one version, and those whose records it omitted. It replaces the
+counting in `describe_stored_prefix` and `find_live_duplicate`. The retraction of a version that was stored in full no longer cancels a shorter one.
+
+**Cost.** Up to three entries when records are retracted or stored again after a retraction, and two more lookups for such a file. The entry that
+0.4.0 reads keeps its meaning. A retraction that an earlier client has erased stays lost.
+
+**Test.** `test_stores_retractions_and_undos_of_one_file_are_counted` in `tests/test_ingest_version_history.py`.

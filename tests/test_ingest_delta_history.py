@@ -235,3 +235,58 @@ def test_hidden_names_are_read_only_if_the_log_lists_them(table):
         write_values(table.directory / name, [3])
     for directory, expected in [(table.directory, [1, 2]), (table.directory / "_site=b", [2])]:
         assert [record["n"] for record in read_records(table.cluster, directory)] == expected
+
+
+@pytest.mark.parametrize("change", ["none", "append", "compaction"])
+def test_one_table_does_not_replace_a_batch_of_two(table, change):
+    other_table = DeltaTable(table.cluster)
+    table.write_commit({"a": [1], "b": [2]})
+    other_table.write_commit({"c": [7]})
+    command = ["ingest", table.dataset, table.directory]
+    batch_id = table.cluster.run_json(*command, other_table.directory, "--skip-stored")["batch_id"]
+    if change != "none":
+        table.write_commit(*[({"d": [3]},), ({"d": [3, 2, 1]}, ["a", "b"])][change == "compaction"])
+    assert "would remove all 3 files" in table.get_error("--replace", batch_id)
+    table.cluster.run_command(*command, other_table.directory, "--replace", batch_id)
+    assert table.read_values() == ([1, 2, 7] if change == "none" else [1, 2, 3, 7])
+
+
+@pytest.mark.parametrize("removal", ["undo", "retraction"])
+def test_a_removed_ingest_accounts_for_no_reloaded_copy(table, removal):
+    table.write_commit({"a": [1, 2]})
+    batch_id = table.run_ingest("--skip-stored")["batch_id"]
+    if removal == "undo":
+        table.cluster.run_command("dataset", "undo", table.dataset, batch_id)
+    else:
+        table.run_ingest("--retract")
+    table.run_ingest("--batch-id", "again")
+    table.write_commit(removed=["a"])
+    table.write_commit({"b": [1, 2], "c": [1, 2]})
+    assert f"{table.directory / 'c'} are stored" in table.get_error("--skip-stored")
+
+
+def test_reloaded_rows_are_refused_after_the_undo_of_their_duplicate(table):
+    table.write_commit({"a": [1, 2]})
+    for batch_id in ("first", "second"):
+        table.run_ingest("--batch-id", batch_id)
+    table.cluster.run_command("dataset", "undo", table.dataset, "second")
+    table.write_commit(removed=["a"])
+    table.write_commit({"b": [2, 1, 3]})
+    assert REFUSAL in table.get_error("--skip-stored")
+
+
+@pytest.mark.parametrize("is_vacuumed", [False, True])
+def test_appends_follow_a_deletion_in_the_oldest_commit(table, is_vacuumed):
+    for index, name in enumerate("abc"):
+        table.write_commit({name: range(1000 * index, 1000 * index + 1000)})
+        table.store_new()
+    table.write_commit(removed=["a"])
+    table.write_checkpoint()
+    table.expire_commits(3)
+    if is_vacuumed:
+        (table.directory / "a").unlink()
+    table.write_commit({"d": [3000, 3001]})
+    assert table.store_new()[0] == 2
+    table.write_commit({"e": [4000, 0 if is_vacuumed else 501]})
+    assert REFUSAL in table.get_error("--skip-stored")
+    assert table.read_values() == list(range(3002))

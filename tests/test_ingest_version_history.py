@@ -162,10 +162,7 @@ def test_a_file_with_a_retracted_duplicate_is_not_reported_as_retracted(spool, t
         store_file(spool, "other.csv", range(1000, 1256))
         retract_files(spool, {str(value): [value] for value in range(1000, 1256)})
     status, output = try_store_file(spool, "log.csv", [1, 2, 3, 4])
-    assert status == (0 if trigger == "undone_retraction" else 2)
-    if trigger == "later_retractions":
-        assert "some or all of them were undone or retracted" in output
-        store_file(spool, "log.csv", [4], "--store-rewritten")
+    assert status == 0, output
     assert read_net_values(spool) == [1, 2, 3, 4]
 
 
@@ -177,3 +174,76 @@ def test_a_copy_of_a_log_with_many_versions_grows(spool):
     status, _ = try_store_file(spool, "b.csv", [*range(66), 500, 501])
     values = spool.read_values()
     assert (status, values) == (0, [*range(67), 500, 501])
+
+
+def run_history(spool, steps):
+    """Run `steps` on log.csv, which has [1, 2, 3]. The batch ID of each is its index, and a number undoes that step."""
+    spool.write_file("log.csv", [1, 2, 3])
+    spool.write_file("_other.csv", [50])
+    for index, step in enumerate(steps):
+        if step == "store":
+            spool.run_ingest("--batch-id", index)
+        elif step == "retract":
+            retract_files(spool, {"x": [1, 2, 3]}, "--batch-id", index)
+        elif step == "retract_parts":
+            retract_files(spool, {"y": [1, 2], "z": [3]}, "--batch-id", index)
+        elif step == "other":
+            spool.cluster.run_command("ingest", spool.dataset, spool.directory / "_other.csv", "--batch-id", "other")
+            retract_files(spool, {"other": [50]})
+        else:
+            undo_batch(spool, step)
+
+
+# The steps, and how often the dataset then has the records.
+HISTORIES = [
+    (["store", "retract", "store", 2], 0),
+    (["store", "retract_parts", "store", 2], 0),
+    (["store", "retract", "store", "store", 2], 1),
+    (["store", "retract", "store", "retract", 3], 1),
+    (["store", "retract", "store", "retract", 1], 1),
+    (["store", "store", 1, "retract", 3], 1),
+    (["store", "store", "retract", 1], 0),
+    (["store", "store", "retract", "retract", 3], 1),
+    (["store", "store", "retract", 2, "other", "retract"], 1),
+    (["store", "store", "retract"], 1),
+    (["store", "store", 1], 1),
+]
+
+
+@pytest.mark.parametrize("values", [[1, 2, 3, 4], [1, 9, 3], [9, 2, 3]], ids=["grown", "edited", "first_row_edited"])
+@pytest.mark.parametrize(("steps", "stored_count"), HISTORIES, ids=lambda value: str(value).replace(" ", ""))
+def test_stores_retractions_and_undos_of_one_file_are_counted(spool, steps, stored_count, values):
+    run_history(spool, steps)
+    status, output = try_store_file(spool, "log.csv", values)
+    is_grown = len(values) == 4
+    assert status == (0 if is_grown == (stored_count > 0) else 2), output
+    if status == 2 and is_grown:
+        assert "ingest it alone without --skip-stored" in output
+        spool.run_ingest()
+    assert read_net_values(spool) == ([1, 2, 3] if stored_count > 0 and not is_grown else sorted(values))
+
+
+def test_an_edit_is_refused_after_the_undo_of_a_longer_version_that_was_stored_in_full(spool):
+    store_file(spool, "log.csv", [1, 2])
+    spool.write_file("log.csv", [1, 2, 3])
+    spool.run_ingest("--batch-id", "second")
+    undo_batch(spool, "second")
+    assert try_store_file(spool, "log.csv", [1, 9, 3])[0] == 2
+    assert spool.read_values() == [1, 2]
+
+
+def test_the_retraction_of_a_version_that_was_stored_in_full_leaves_the_earlier_one(spool):
+    store_file(spool, "log.csv", [1, 2])
+    spool.write_file("log.csv", [1, 2, 3])
+    spool.run_ingest("--batch-id", "second")
+    retract_files(spool, {"x": [1, 2, 3]})
+    assert "its records 3 to 3 were undone or retracted" in try_store_file(spool, "log.csv", [1, 2, 3, 4])[1]
+
+
+def test_a_retraction_of_two_files_is_noticed_after_hundreds_of_later_ones(spool):
+    store_file(spool, "other.csv", range(1000, 1600))
+    store_file(spool, "log.csv", [1, 2])
+    retract_files(spool, {"x": [1, 2, 1000]})
+    for values in (range(1001, 1300), [1300], range(1301, 1600)):
+        retract_files(spool, {str(value): [value] for value in values})
+    assert "undone or retracted" in try_store_file(spool, "log.csv", [1, 2, 3])[1]

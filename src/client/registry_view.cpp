@@ -17,7 +17,9 @@ ReadRegistryRequest::Response RegistryView::read_registry(const ReadRegistryRequ
 }
 
 void RegistryView::fetch_entries(std::span<const RegistryKey> keys) {
-  for (const auto chunk : keys | std::views::chunk(kMaxRegistryRequestSize))
+  std::vector<RegistryKey> new_keys;
+  std::ranges::copy_if(keys, std::back_inserter(new_keys), [&](const auto& key) { return !matches_.contains(key); });
+  for (const auto chunk : new_keys | std::views::chunk(kMaxRegistryRequestSize))
     matches_.merge(read_registry({.dataset = dataset_, .keys = {chunk.begin(), chunk.end()}}).matches);
 }
 
@@ -41,6 +43,11 @@ std::span<const RegistryMatch* const> RegistryView::get_list(const RegistryKey& 
 const RegistryMatch* RegistryView::find_entry(const RegistryKey& key) const {
   const auto entry = matches_.find(key);
   return entry == matches_.end() ? nullptr : &entry->second;
+}
+
+uint64_t RegistryView::get_counter(const RegistryKey& key) const {
+  const RegistryMatch* match = find_entry(key);
+  return match == nullptr ? 0 : match->version.value().record_count;
 }
 
 std::map<size_t, IngestedFile> RegistryView::fetch_ingested_files(std::span<const InputFileDigest> digests) {

@@ -18,9 +18,12 @@ class RegistryView {
   RegistryView(ClusterClient& cluster, std::string dataset, std::string replaced_id = "")
       : cluster_(cluster), dataset_(std::move(dataset)), replaced_id_(std::move(replaced_id)) {}
 
+  // Omits the keys whose entries it has.
   void fetch_entries(std::span<const RegistryKey> keys);
   // Returns null unless `key` was fetched and has an entry.
   const RegistryMatch* find_entry(const RegistryKey& key) const;
+  // Returns the `record_count` of that entry's version, or 0.
+  uint64_t get_counter(const RegistryKey& key) const;
   // Fetches the keys of each list, so that get_list returns their existing entries without a lookup per key.
   void fetch_lists(const std::map<RegistryKey, std::vector<RegistryKey>>& key_lists);
   std::span<const RegistryMatch* const> get_list(const RegistryKey& list_key) const;  // Empty unless fetched.

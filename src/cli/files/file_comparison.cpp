@@ -173,16 +173,16 @@ std::vector<RegistryMatch> list_stored_prefixes(const TrackedFile& file, std::sp
   return matches;
 }
 
-std::set<uint64_t> select_present_checksums(const TrackedFile& file, uint64_t record_count,
-                                            const std::set<uint64_t>& checksums, const InputOptions& options) {
-  std::set<uint64_t> present_checksums;
+std::set<uint64_t> select_checksums(const TrackedFile& file, uint64_t record_count, const InputOptions& options,
+                                    const std::function<bool(uint64_t)>& is_selected) {
+  std::set<uint64_t> checksums;
   uint64_t index = 0;
   read_blocks_in_order(file, options, [&](BlockView& block) {
     for (const uint64_t checksum : list_keyed_checksums(block, file.records.word_count, options.checksum_key)) {
-      if (index++ < record_count && checksums.contains(checksum)) present_checksums.insert(checksum);
+      if (index++ < record_count && is_selected(checksum)) checksums.insert(checksum);
     }
   });
-  return present_checksums;
+  return checksums;
 }
 
 std::optional<FileVersion> find_untracked_prefix(TrackedFile& file, RegistryView& registry, bool skips_stored_files,

@@ -24,9 +24,9 @@ bool may_be_start_of(const TrackedFile& file, const FileVersion& longer_version)
 // ones.
 std::vector<RegistryMatch> list_stored_prefixes(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
                                                 const RegistryView& registry, const InputOptions& options);
-// Returns those of `checksums` that one of the first `record_count` records of `file` has.
-std::set<uint64_t> select_present_checksums(const TrackedFile& file, uint64_t record_count,
-                                            const std::set<uint64_t>& checksums, const InputOptions& options);
+// Returns the selected checksums of the first `record_count` records of `file`.
+std::set<uint64_t> select_checksums(const TrackedFile& file, uint64_t record_count, const InputOptions& options,
+                                    const std::function<bool(uint64_t)>& is_selected);
 
 // Returns the longest untracked file whose records are the first, but not all, of `file`. With `skips_stored_files`
 // it refuses one that was undone or retracted, and otherwise ignores it and adds to `predecessor_retraction_ids`.

@@ -140,13 +140,13 @@ class IngestAttempt {
   }
 
   // Any ingest that stores records of the files changes one of the guard's keys.
-  RegistryGuard make_guard(const RegistryView& registry) const {
+  RegistryGuard make_guard(const RegistryView& registry, std::span<const RegistryEntry> entries) const {
     RegistryGuard guard{.position = registry.get_position()};
     if (has_device_names()) guard.keys.push_back(make_device_names_key());
+    if (const RegistryKey key = make_retraction_count_key(); std::ranges::contains(entries, key, &RegistryEntry::key))
+      guard.keys.push_back(key);
     for (const TrackedFile& file : selection_.files) {
       guard.keys.append_range(list_guard_keys(file, registry));
-      if (file.records.may_cancel_file())
-        guard.keys.push_back(make_retraction_log_key(file.records.added_column_count));
       if (!file.unterminated_text.empty()) guard.keys.push_back(make_text_sizes_key());
     }
     return guard;
@@ -171,8 +171,9 @@ class IngestAttempt {
                          }));
     conditions.earlier_checksums = list_earlier_checksums(selection_.files);
     const auto commit_batch = [&](RegistryView& registry) {
-      conditions.guard = make_guard(registry);
-      return session.commit_batch(describe_provenance(registry), conditions);
+      IngestProvenance provenance = describe_provenance(registry);
+      conditions.guard = make_guard(registry, provenance.registry_entries.value());
+      return session.commit_batch(std::move(provenance), conditions);
     };
     if (request_.skips_stored_files) return commit_batch(registry_);
     if (!has_batch_id()) check_files_differ(selection_.files);

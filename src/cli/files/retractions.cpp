@@ -16,11 +16,33 @@ constexpr size_t kMaxLoggedFileCount = 256;
 struct RecordDigest {
   uint64_t count = 0;
   uint64_t checksum = 0;
+  auto operator<=>(const RecordDigest&) const = default;
 };
 
-// Has the version of the file that cancelled these records, unless they were stored again since.
+// Has the version of the last file that cancelled these records, or no version if they were stored again since.
 RegistryKey make_retraction_key(RecordDigest digest) {
   return hash_key_text(format_text("retraction {} {}", digest.count, digest.checksum));
+}
+
+// The *events* of a digest are its retractions and the ingests that stored its records after one, which have no
+// `record_count`. A numbered list has those that make_retraction_key no longer has, so that any of them can be undone.
+RegistryKey make_event_key(RecordDigest digest, uint64_t index) {
+  return hash_key_text(format_text("retraction event {} {} {}", digest.count, digest.checksum, index));
+}
+
+// The `record_count` of its version is the size of that list.
+RegistryKey make_event_count_key(RecordDigest digest) {
+  return hash_key_text(format_text("retraction events {} {}", digest.count, digest.checksum));
+}
+
+// The `scattered_checksums` of its version are the RecordDigests that the latest files of retractions cancelled, the
+// oldest first. Its `record_count` is the number of *pages*, which have the earlier ones in the same form.
+RegistryKey make_log_key(uint32_t added_column_count) {
+  return hash_key_text(format_text("retraction log {}", added_column_count));
+}
+
+RegistryKey make_log_page_key(uint32_t added_column_count, uint64_t index) {
+  return hash_key_text(format_text("retraction log {} {}", added_column_count, index));
 }
 
 // Exists if these records were stored in full, as the next version of a retracted file. Its `scattered_checksums` are
@@ -29,11 +51,6 @@ RegistryKey make_successor_key(RecordDigest digest) {
   return hash_key_text(format_text("successor {} {}", digest.count, digest.checksum));
 }
 
-// The `record_count` of its version is the number of files of retractions.
-RegistryKey make_count_key() { return hash_key_text("retraction count"); }
-
-bool is_live_retraction(const RegistryMatch* match) { return match != nullptr && match->version && !match->is_undone; }
-
 uint64_t hash_retraction_id(const std::string& ingest_id) { return hash_bytes(view_bytes(ingest_id)); }
 
 std::optional<RecordDigest> find_cancelled_digest(const FileRecords& records) {
@@ -41,109 +58,196 @@ std::optional<RecordDigest> find_cancelled_digest(const FileRecords& records) {
   return RecordDigest{records.count, records.negated_checksum};
 }
 
-std::vector<RecordDigest> read_log(uint32_t added_column_count, const RegistryView& registry) {
+std::vector<RecordDigest> read_log(const RegistryKey& key, const RegistryView& registry) {
   std::vector<RecordDigest> digests;
-  if (const RegistryMatch* match = registry.find_entry(make_retraction_log_key(added_column_count))) {
+  if (const RegistryMatch* match = registry.find_entry(key)) {
     for (const auto words : match->version.value().scattered_checksums | std::views::chunk(2))
       digests.push_back({words.front(), words.back()});
   }
   return digests;
 }
 
-RegistryEntry make_log_entry(uint32_t added_column_count, std::span<const RecordDigest> digests) {
-  FileVersion version;
-  for (const auto [count, checksum] : digests.last(std::min(digests.size(), kMaxLoggedFileCount)))
-    version.scattered_checksums.append_range(std::array{count, checksum});
-  return {make_retraction_log_key(added_column_count), std::move(version)};
+FileVersion encode_log(std::span<const RecordDigest> digests, uint64_t page_count = 0) {
+  FileVersion version{.record_count = page_count};
+  for (const auto [count, checksum] : digests) version.scattered_checksums.append_range(std::array{count, checksum});
+  return version;
 }
 
-// Returns the sets of retraction keys that cancel `version` if all their entries are live.
-std::vector<std::vector<RegistryKey>> list_cancelling_key_sets(const FileVersion& version,
-                                                               const RegistryView& registry) {
-  const std::vector<RecordDigest> log = read_log(version.added_column_count, registry);
-  std::vector key_sets(1, std::vector(1, make_retraction_key({version.record_count, version.checksum})));
+void add_log_entries(uint32_t added_column_count, std::span<const RecordDigest> digests, const RegistryView& registry,
+                     std::vector<RegistryEntry>& entries) {
+  uint64_t page_count = registry.get_counter(make_log_key(added_column_count));
+  const size_t logged_count = std::min(digests.size(), kMaxLoggedFileCount);
+  for (const auto page : digests.first(digests.size() - logged_count) | std::views::chunk(kMaxLoggedFileCount))
+    entries.push_back({make_log_page_key(added_column_count, page_count++), encode_log(page)});
+  entries.push_back({make_log_key(added_column_count), encode_log(digests.last(logged_count), page_count)});
+}
+
+// Returns the digest of `version`, and the digests of each run of logged files that add up to it.
+std::set<std::multiset<RecordDigest>> list_cancelling_sets(const FileVersion& version, const RegistryView& registry) {
+  const std::vector<RecordDigest> log = read_log(make_log_key(version.added_column_count), registry);
+  std::set<std::multiset<RecordDigest>> sets;
+  sets.insert({RecordDigest{version.record_count, version.checksum}});
   RecordDigest sum;
   for (auto begin = log.begin(), end = begin; end != log.end();) {
     sum = {sum.count + end->count, sum.checksum + end->checksum};
     ++end;
     for (; sum.count > version.record_count; ++begin) sum = {sum.count - begin->count, sum.checksum - begin->checksum};
-    if (end - begin > 1 && sum.count == version.record_count && sum.checksum == version.checksum) {
-      key_sets.emplace_back(std::from_range,
-                            std::ranges::subrange(begin, end) | std::views::transform(make_retraction_key));
-    }
+    if (sum.count == version.record_count && sum.checksum == version.checksum) sets.emplace(begin, end);
   }
-  return key_sets;
+  return sets;
 }
 
-std::vector<RegistryKey> list_live_keys(const FileVersion& version, const RegistryView& registry) {
-  const auto is_live = [&](const RegistryKey& key) { return is_live_retraction(registry.find_entry(key)); };
-  std::vector<RegistryKey> live_keys;
-  for (const std::vector<RegistryKey>& keys : list_cancelling_key_sets(version, registry)) {
-    if (std::ranges::all_of(keys, is_live)) live_keys.append_range(keys);
+void fetch_events(std::set<RecordDigest> digests, RegistryView& registry) {
+  registry.fetch_entries(std::vector(std::from_range, digests | std::views::transform(make_retraction_key)));
+  std::erase_if(digests, [&](RecordDigest digest) { return !registry.find_entry(make_retraction_key(digest)); });
+  registry.fetch_entries(std::vector(std::from_range, digests | std::views::transform(make_event_count_key)));
+  std::vector<RegistryKey> keys;
+  for (const RecordDigest digest : digests) {
+    for (uint64_t index = 0; index < registry.get_counter(make_event_count_key(digest)); ++index)
+      keys.push_back(make_event_key(digest, index));
   }
-  return live_keys;
+  registry.fetch_entries(keys);
 }
+
+// What the events of a digest say, except those that were undone.
+struct RetractionState {
+  std::vector<const FileVersion*> retractions;  // The oldest first.
+  bool is_retracted = false;                    // The last event is a retraction.
+  size_t recorded_count = 0;                    // Of the retractions, including the undone ones.
+};
+
+RetractionState read_retraction_state(RecordDigest digest, const RegistryView& registry) {
+  RetractionState state;
+  const uint64_t event_count = registry.get_counter(make_event_count_key(digest));
+  for (uint64_t index = 0; index <= event_count; ++index) {
+    const RegistryMatch* event =
+        registry.find_entry(index < event_count ? make_event_key(digest, index) : make_retraction_key(digest));
+    if (event == nullptr || !event->version) continue;
+    const bool is_retraction = event->version->record_count > 0;
+    state.recorded_count += is_retraction ? 1 : 0;
+    if (event->is_undone) continue;
+    state.is_retracted = is_retraction;
+    if (is_retraction) state.retractions.push_back(&*event->version);
+  }
+  return state;
+}
+
+// Collects the events of one ingest.
+class EventWriter {
+ public:
+  EventWriter(const RegistryView& registry, std::vector<RegistryEntry>& entries)
+      : registry_(registry), entries_(entries) {}
+
+  void add_event(RecordDigest digest, FileVersion event) {
+    const auto [entry, is_new] = lists_.try_emplace(digest);
+    auto& [size, latest] = entry->second;
+    if (const RegistryMatch* match = registry_.find_entry(make_retraction_key(digest)); match != nullptr && is_new) {
+      size = registry_.get_counter(make_event_count_key(digest));
+      latest = match->version;
+    }
+    if (latest) entries_.push_back({make_event_key(digest, size++), *std::exchange(latest, std::nullopt)});
+    if (event.record_count == 0) return entries_.push_back({make_event_key(digest, size++), std::move(event)});
+    latest = std::move(event);
+  }
+
+  void finish_lists() {
+    for (auto& [digest, list] : lists_) {
+      entries_.push_back({make_retraction_key(digest), std::move(list.latest)});
+      if (list.size > 0) entries_.push_back({make_event_count_key(digest), FileVersion{.record_count = list.size}});
+    }
+  }
+
+  bool has_events() const { return !lists_.empty(); }
+
+ private:
+  struct EventList {
+    uint64_t size = 0;
+    std::optional<FileVersion> latest;
+  };
+
+  const RegistryView& registry_;
+  std::vector<RegistryEntry>& entries_;
+  std::map<RecordDigest, EventList> lists_;
+};
 
 }  // namespace
 
 std::vector<RegistryKey> list_retraction_keys(const FileRecords& records) {
-  std::vector<RegistryKey> keys = {make_count_key(), make_retraction_log_key(records.added_column_count)};
-  if (const auto digest = find_cancelled_digest(records))
-    keys.append_range(std::array{make_successor_key(*digest), make_retraction_key(*digest)});
+  std::vector<RegistryKey> keys = {make_retraction_count_key(), make_log_key(records.added_column_count)};
+  if (const auto digest = find_cancelled_digest(records)) keys.push_back(make_successor_key(*digest));
   return keys;
 }
 
-// The `scattered_checksums` of its version are the RecordDigests that the latest files of retractions cancelled, the
-// oldest first.
-RegistryKey make_retraction_log_key(uint32_t added_column_count) {
-  return hash_key_text(format_text("retraction log {}", added_column_count));
-}
+// The `record_count` of its version is the number of files of retractions.
+RegistryKey make_retraction_count_key() { return hash_key_text("retraction count"); }
 
 uint64_t count_retraction_files(const RegistryView& registry) {
-  const RegistryMatch* match = registry.find_entry(make_count_key());
-  return match == nullptr ? 0 : match->version.value().record_count;
+  return registry.get_counter(make_retraction_count_key());
 }
 
 std::vector<FileVersion> fetch_later_retractions(const FileVersion& version, const TrackedFile& file,
                                                  RegistryView& registry) {
   if (count_retraction_files(registry) <= version.retraction_count) return {};
-  std::vector<RegistryKey> keys;
-  for (uint32_t count = version.added_column_count; count <= file.records.added_column_count; ++count)
-    keys.append_range(read_log(count, registry) | std::views::transform(make_retraction_key));
-  registry.fetch_entries(keys);
+  const uint64_t later_count = count_retraction_files(registry) - version.retraction_count;
+  std::set<RecordDigest> digests;
+  for (uint32_t count = version.added_column_count; count <= file.records.added_column_count; ++count) {
+    std::vector keys(1, make_log_key(count));
+    // The log is full if it has pages, and each page has at least one digest.
+    for (uint64_t index = registry.get_counter(keys[0]); index > 0 && kMaxLoggedFileCount + keys.size() <= later_count;)
+      keys.push_back(make_log_page_key(count, --index));
+    registry.fetch_entries(keys);
+    for (const RegistryKey& key : keys) digests.insert_range(read_log(key, registry));
+  }
+  fetch_events(digests, registry);
   std::map<uint64_t, FileVersion> retractions;  // By checksum, since each has one entry per schema.
-  for (const RegistryKey& key : keys) {
-    const RegistryMatch* match = registry.find_entry(key);
-    if (is_live_retraction(match) && match->version->retraction_count >= version.retraction_count &&
-        !match->version->scattered_checksums.empty())
-      retractions.emplace(match->version->checksum, *match->version);
+  for (const RecordDigest digest : digests) {
+    const RetractionState state = read_retraction_state(digest, registry);
+    if (!state.is_retracted) continue;
+    const FileVersion& retraction = *state.retractions.back();
+    if (retraction.retraction_count >= version.retraction_count && !retraction.scattered_checksums.empty())
+      retractions.emplace(retraction.checksum, retraction);
   }
   return {std::from_range, retractions | std::views::values};
 }
 
 void fetch_retractions(std::span<const FileVersion> versions, RegistryView& registry) {
-  std::vector<RegistryKey> keys;
-  for (const FileVersion& version : versions) {
-    for (const std::vector<RegistryKey>& key_set : list_cancelling_key_sets(version, registry))
-      keys.append_range(key_set);
+  std::set<RecordDigest> digests;
+  for (const FileVersion& version : versions)
+    digests.insert_range(list_cancelling_sets(version, registry) | std::views::join);
+  fetch_events(std::move(digests), registry);
+}
+
+std::vector<const FileVersion*> list_last_retractions(const FileVersion& version, const RegistryView& registry) {
+  std::vector<const FileVersion*> retractions;
+  for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(version, registry)) {
+    std::vector<const FileVersion*> parts;
+    for (const RecordDigest digest : digests) {
+      const RetractionState state = read_retraction_state(digest, registry);
+      if (state.is_retracted) parts.push_back(state.retractions.back());
+    }
+    if (parts.size() == digests.size()) retractions.append_range(parts);
   }
-  registry.fetch_entries(keys);
+  return retractions;
 }
 
 std::vector<std::string> list_retraction_ids(const FileVersion& version, const RegistryView& registry) {
-  std::vector<std::string> ingest_ids;
-  for (const RegistryKey& key : list_live_keys(version, registry))
-    ingest_ids.push_back(registry.find_entry(key)->version.value().ingest_id);
-  return ingest_ids;
+  return {std::from_range, list_last_retractions(version, registry) | std::views::transform(&FileVersion::ingest_id)};
 }
 
-std::optional<size_t> count_retractions(const FileVersion& version, const RegistryView& registry) {
-  const auto has_same_records = [&](RecordDigest digest) { return digest.checksum == version.checksum; };
-  const size_t count = std::ranges::count_if(read_log(version.added_column_count, registry), has_same_records) +
-                       list_cancelling_key_sets(version, registry).size() - 1;
-  if (count == 0 || count_retraction_files(registry) > version.retraction_count + kMaxLoggedFileCount)
-    return std::nullopt;
-  return count;
+size_t count_retractions(const FileVersion& version, const RegistryView& registry) {
+  const std::vector<RecordDigest> log = read_log(make_log_key(version.added_column_count), registry);
+  size_t total_count = 0;
+  for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(version, registry)) {
+    size_t count = SIZE_MAX;
+    for (const RecordDigest digest : digests) {
+      const RetractionState state = read_retraction_state(digest, registry);
+      // A client that keeps no list of events overwrites a retraction, which then remains only in the log.
+      const size_t logged_count = std::max<size_t>(std::ranges::count(log, digest), state.recorded_count);
+      count = std::min(count, (state.retractions.size() + logged_count - state.recorded_count) / digests.count(digest));
+    }
+    total_count += count;
+  }
+  return total_count;
 }
 
 bool cancels_successor(const TrackedFile& file, const RegistryView& registry) {
@@ -191,28 +295,28 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
                                                    const std::string& ingest_id) {
   std::vector<RegistryEntry> entries;
   std::map<uint32_t, std::vector<RecordDigest>> logs;  // By added_column_count.
+  EventWriter events(registry, entries);
   uint64_t retraction_count = count_retraction_files(registry);
+  const auto has_retraction = [&](RecordDigest digest) {
+    return !read_retraction_state(digest, registry).retractions.empty();
+  };
   for (const TrackedFile& file : files) {
     for (uint32_t count = 0; count <= file.records.added_column_count; ++count) {
       const FileRecords& records = file.get_records(count);
-      for (const RegistryKey& key : list_live_keys(records.make_version(), registry)) entries.push_back({.key = key});
+      for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(records.make_version(), registry)) {
+        if (!std::ranges::all_of(digests, has_retraction)) continue;
+        for (const RecordDigest digest : digests) events.add_event(digest, {.ingest_id = ingest_id});
+      }
       const auto digest = find_cancelled_digest(records);
       if (!digest) continue;
-      entries.push_back(
-          {make_retraction_key(*digest), FileVersion{.added_column_count = file.records.added_column_count,
-                                                     .record_count = digest->count,
-                                                     .checksum = file.records.negated_checksum,
-                                                     .ingest_id = ingest_id,
-                                                     .scattered_checksums = file.cancelled_checksums,
-                                                     .omitted_record_count = file.stored_record_count,
-                                                     .retraction_count = retraction_count}});
-      if (!logs.contains(count)) {
-        std::vector<RecordDigest>& log = logs[count] = read_log(count, registry);
-        // The repetition of an undone retraction replaces it, so that count_retractions counts only one.
-        const RegistryMatch* previous = registry.find_entry(make_retraction_key(*digest));
-        if (previous != nullptr && previous->is_undone && !log.empty() && log.back().checksum == digest->checksum)
-          log.pop_back();
-      }
+      events.add_event(*digest, {.added_column_count = file.records.added_column_count,
+                                 .record_count = digest->count,
+                                 .checksum = file.records.negated_checksum,
+                                 .ingest_id = ingest_id,
+                                 .scattered_checksums = file.cancelled_checksums,
+                                 .omitted_record_count = file.stored_record_count,
+                                 .retraction_count = retraction_count});
+      if (!logs.contains(count)) logs[count] = read_log(make_log_key(count), registry);
       logs[count].push_back(*digest);
     }
     retraction_count += file.records.may_cancel_file() ? 1 : 0;
@@ -223,8 +327,10 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
                      .scattered_checksums = {std::from_range, file.predecessor_retraction_ids |
                                                                   std::views::transform(hash_retraction_id)}}});
   }
-  if (!logs.empty()) entries.push_back({make_count_key(), FileVersion{.record_count = retraction_count}});
-  for (const auto& [count, digests] : logs) entries.push_back(make_log_entry(count, digests));
+  events.finish_lists();
+  if (events.has_events())
+    entries.push_back({make_retraction_count_key(), FileVersion{.record_count = retraction_count}});
+  for (const auto& [count, digests] : logs) add_log_entries(count, digests, registry, entries);
   return entries;
 }
 

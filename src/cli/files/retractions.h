@@ -8,20 +8,21 @@ namespace tercet {
 
 // Returns the keys that must be fetched, for each schema of each file, before any call below.
 std::vector<RegistryKey> list_retraction_keys(const FileRecords& records);
-// An ingest of a file of retractions has this key in its guard.
-RegistryKey make_retraction_log_key(uint32_t added_column_count);
+// An ingest that writes this key must have it in its guard, which then covers all entries on retractions.
+RegistryKey make_retraction_count_key();
 uint64_t count_retraction_files(const RegistryView& registry);
 
-// Fetches what the next two functions need to know about `versions`.
+// Fetches what the next four functions need to know about `versions`.
 void fetch_retractions(std::span<const FileVersion> versions, RegistryView& registry);
-// Returns the IDs of the ingests that have cancelled exactly the records of `version`, which were not stored since.
+// Returns the files that have cancelled exactly the records of `version`, unless those were stored since.
+std::vector<const FileVersion*> list_last_retractions(const FileVersion& version, const RegistryView& registry);
+// Returns the IDs of their ingests.
 std::vector<std::string> list_retraction_ids(const FileVersion& version, const RegistryView& registry);
 inline bool is_retracted(const FileVersion& version, const RegistryView& registry) {
-  return !list_retraction_ids(version, registry).empty();
+  return !list_last_retractions(version, registry).empty();
 }
-// Returns how often exactly the records of `version` were retracted, including undone retractions, or nullopt if the
-// log may lack some.
-std::optional<size_t> count_retractions(const FileVersion& version, const RegistryView& registry);
+// Returns how often exactly the records of `version` were retracted, without the undone retractions.
+size_t count_retractions(const FileVersion& version, const RegistryView& registry);
 
 // Returns the live files of retractions that followed `version` and have its schema or a later one of `file`. The
 // `scattered_checksums` of each are those of some records that it cancels.
@@ -34,6 +35,7 @@ bool cancels_successor(const TrackedFile& file, const RegistryView& registry);
 // Requires that no file retracts one from before a column was added, with other values than that column's default.
 void check_retractions_match_schema(std::span<const TrackedFile> files, RegistryView& registry, const Schema& schema);
 
+// The retractions of `files`, and of the records that they cancel, must be fetched.
 std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> files, const RegistryView& registry,
                                                    const std::string& ingest_id);
 

@@ -3,8 +3,10 @@
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "base/hash.h"
 #include "catalog/digest_name.h"
 #include "cli/files/ingest_digests.h"
+#include "cli/files/live_versions.h"
 #include "cli/files/retractions.h"
 #include "cli/files/stored_prefix.h"
 #include "cli/files/table_sources.h"
@@ -19,7 +21,7 @@ std::vector<TrackedFile> list_earlier_views(std::span<const TrackedFile> files) 
 }
 
 // Exists for an ingest of several files that --skip-stored selected. Its version has their number as `record_count`,
-// and the first paths as `path`.
+// the first paths as `path`, and the directory hash and file count of each table as `scattered_checksums`.
 RegistryKey make_selection_key(const std::string& ingest_id) { return hash_key_text("selection " + ingest_id); }
 
 // Fetches the retractions of `files` and of their predecessors, and sets `predecessor_retraction_ids`.
@@ -27,8 +29,12 @@ void find_predecessor_retractions(std::span<TrackedFile> files, RegistryView& re
   for (const auto chunk : files | std::views::chunk(kMaxRegistryRequestSize)) {
     std::vector<FileVersion> versions;
     for (const TrackedFile& file : chunk) {
-      for (size_t count = 0; count <= file.records.added_column_count; ++count)
-        versions.push_back(file.get_records(count).make_version());
+      for (uint32_t count = 0; count <= file.records.added_column_count; ++count) {
+        const FileRecords& records = file.get_records(count);
+        versions.push_back(records.make_version());
+        if (records.may_cancel_file())
+          versions.emplace_back(records.make_version()).checksum = records.negated_checksum;
+      }
       for (const auto& [version, is_undone] : list_predecessors(file, registry)) versions.push_back(version.value());
     }
     fetch_retractions(versions, registry);
@@ -66,19 +72,24 @@ void check_first_rows_are_new(std::span<const TrackedFile* const> files, Registr
   }
 }
 
-// Returns the ID of an ingest whose duplicate of `version`, from the path of `file`, is neither undone nor retracted.
-std::optional<std::string> find_live_duplicate(const TrackedFile& file, const FileVersion& version,
-                                               const RegistryView& registry) {
-  std::vector<FileVersion> duplicates;
-  for (const auto& [stored, is_undone] : list_predecessors(file, registry)) {
-    if (!is_undone && stored.value().checksum == version.checksum && !is_copy_version(*stored) &&
-        stored->path == file.input.canonical_path)
-      duplicates.push_back(*stored);
+// The last `version` from the path of `file` was undone or retracted. Returns the longest live one from that path which
+// has all or the first records of `version`.
+std::optional<FileVersion> find_live_version(const TrackedFile& file, const FileVersion& version,
+                                             RegistryView& registry) {
+  fetch_histories({&version, 1}, file, registry);
+  const std::vector<RegistryMatch> history = list_related_versions(version, file, registry);
+  const std::vector<VersionState> states = list_version_states(history, registry);
+  std::optional<FileVersion> live_version;
+  for (const auto& [match, state] : std::views::zip(history, states)) {
+    const FileVersion& stored = match.version.value();
+    if (state == VersionState::kLive && stored.path == file.input.canonical_path &&
+        (stored.checksum == version.checksum || may_continue_version(version, stored)) &&
+        (!live_version || live_version->record_count <= stored.record_count))
+      live_version = stored;
   }
-  if (duplicates.empty()) return std::nullopt;
-  const size_t retraction_count =
-      count_retractions(duplicates.front(), registry).value_or(is_retracted(version, registry) ? 1 : 0);
-  return duplicates.size() > retraction_count ? std::optional(duplicates.back().ingest_id) : std::nullopt;
+  // Only the path's version has these.
+  if (live_version) live_version->scattered_checksums = version.scattered_checksums;
+  return live_version;
 }
 
 // Returns the first records of `file` that one of `predecessors`, or an ingest from before the registry, has stored.
@@ -92,16 +103,15 @@ std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<cons
   const RegistryMatch* previous = find_path_version(file, registry);
   if (previous != nullptr && previous->version.value().added_column_count <= file.records.added_column_count) {
     const FileVersion& version = *previous->version;
-    const bool is_matched = std::ranges::contains(
-        matches, version.checksum, [](const RegistryMatch& match) { return match.version.value().checksum; });
+    const auto get_checksum = [](const RegistryMatch& match) { return match.version.value().checksum; };
+    const bool is_matched = std::ranges::contains(matches, version.checksum, get_checksum);
     if (!is_matched && !has_same_records(file, version)) {
       if (may_have_live_records(previous) && !is_retracted(version, registry)) {
         check_file_not_edited(file, version, options, thread_count);
-      } else if (const auto ingest_id = find_live_duplicate(file, version, registry);
-                 ingest_id && !registry.has_replaced_ingest()) {
-        FileVersion duplicate = version;  // Only the path's version has `scattered_checksums`.
-        duplicate.ingest_id = *ingest_id;
-        check_file_not_edited(file, duplicate, options, thread_count);
+      } else if (const auto live_version = find_live_version(file, version, registry);
+                 live_version && !registry.has_replaced_ingest() &&
+                 !std::ranges::contains(matches, live_version->checksum, get_checksum)) {
+        check_file_not_edited(file, *live_version, options, thread_count);
       }
     }
     // With --store-rewritten, it is a new file, and not the growth of an earlier version at this path.
@@ -336,13 +346,20 @@ SkippedFiles describe_skipped_files(std::span<const TrackedFile> files, Registry
   return skipped;
 }
 
-// Returns whether `files` are all current files of one table.
-bool is_whole_table(std::span<const TrackedFile> files) {
-  if (files.empty()) return false;
-  const InputFile& first = files.front().input;
-  return first.table_version != nullptr && first.table_version->file_paths.size() == files.size() &&
-         std::ranges::all_of(
-             files, [&](const TrackedFile& file) { return file.input.table_directory == first.table_directory; });
+struct TableFiles {
+  uint64_t count = 0;
+  bool is_whole = false;  // They are all current files of the table.
+};
+
+// Returns the numbers of the `files` that belong to tables, by the hash of the table's directory.
+std::map<uint64_t, TableFiles> count_table_files(std::span<const TrackedFile> files) {
+  std::map<uint64_t, TableFiles> tables;
+  for (const TrackedFile& file : files) {
+    if (file.input.table_version == nullptr) continue;
+    TableFiles& table = tables[hash_bytes(view_bytes(file.input.table_directory))];
+    table.is_whole = ++table.count == file.input.table_version->file_paths.size();
+  }
+  return tables;
 }
 
 }  // namespace
@@ -375,7 +392,7 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
   // In this order, a file that another ingest stores meanwhile cannot appear to have grown from its own version.
   fetch_versions(files, registry);
   fetch_content_entries(files, registry);
-  const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry);
+  const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry, options);
   for (TrackedFile& file : files) file.input.provenance.may_be_rewritten |= reinserted_files.contains(&file);
   select_stored_views(files, registry, options, thread_count);
   std::vector<const TrackedFile*> reloaded_files;
@@ -425,7 +442,7 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
   fetch_versions(files, registry);
   check_retractions_match_schema(files, registry, options.schema.value());
   find_predecessor_retractions(files, registry);
-  const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry);
+  const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry, options);
   std::vector<const TrackedFile*> new_files;
   for (TrackedFile& file : files) {
     if (!file.status || file.records.count == 0 || cancels_successor(file, registry)) continue;
@@ -495,12 +512,21 @@ void check_replaced_files(std::span<const TrackedFile> files, RegistryView& regi
   registry.fetch_entries({&key, 1});
   if (const RegistryMatch* selection = registry.find_entry(key)) {
     const FileVersion& version = selection->version.value();
-    // A compaction lowers the file count of a table.
-    check_input(files.size() >= version.record_count || is_whole_table(files),
-                "--replace would remove all {0} files of batch \"{1}\" ({2}), but the input has {3}, so nothing is "
+    // A whole table replaces exactly its own files, whose number a compaction or an append has changed.
+    const std::map<uint64_t, TableFiles> tables = count_table_files(files);
+    uint64_t stored_count = version.record_count;
+    uint64_t named_count = files.size();
+    for (const auto words : version.scattered_checksums | std::views::chunk(2)) {
+      const auto table = tables.find(words.front());
+      if (table == tables.end() || !table->second.is_whole) continue;
+      stored_count -= words.back();
+      named_count -= table->second.count;
+    }
+    check_input(named_count >= stored_count,
+                "--replace would remove all {0} files of batch \"{1}\" ({2}), but the input lacks {3}, so nothing is "
                 "stored; name all of them, or ingest the earlier version of a corrected file with --retract, and then "
                 "the new one without --replace; `tercet dataset undo {4} {1}` removes them all",
-                version.record_count, replaced_id, version.path, files.size(), dataset);
+                version.record_count, replaced_id, version.path, stored_count - named_count, dataset);
   }
   for (const TrackedFile& file : files) {
     const RegistryMatch* previous = find_path_version(file, registry);
@@ -534,8 +560,11 @@ std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const 
   if (is_selection && files.size() > 1) {
     const std::string paths =
         format_text("{:.200}, {:.200}{}", files[0].input.path, files[1].input.path, files.size() > 2 ? ", ..." : "");
-    update.add_entries({{make_selection_key(ingest_id),
-                         FileVersion{.record_count = files.size(), .path = paths.substr(0, kMaxRegistryPathBytes)}}});
+    constexpr size_t kMaxTableCount = 256;  // An entry must fit a page of the index.
+    FileVersion selection{.record_count = files.size(), .path = paths.substr(0, kMaxRegistryPathBytes)};
+    for (const auto& [directory_hash, table] : count_table_files(files) | std::views::take(kMaxTableCount))
+      selection.scattered_checksums.append_range(std::array{directory_hash, table.count});
+    update.add_entries({{make_selection_key(ingest_id), std::move(selection)}});
   }
   return update.take_entries();
 }

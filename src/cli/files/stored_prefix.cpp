@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/join.hpp>
 
+#include "cli/files/live_versions.h"
 #include "cli/files/retractions.h"
 #include "cli/files/version_history.h"
 
@@ -38,22 +39,26 @@ bool may_continue_stored_file(const TrackedFile& file, std::span<const RegistryM
   return !std::ranges::all_of(other_versions, is_accounted_for);
 }
 
-// Returns whether the files of retractions that cancel some first records of `file` have enough to cancel all of them,
-// besides `duplicate_record_count` that were stored twice.
+// Returns whether the files of retractions that cancel some first records of `file` have enough to cancel all of them.
+// Those with `attributed_checksums` have cancelled other versions.
 bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version, uint64_t record_count,
-                      uint64_t duplicate_record_count, RegistryView& registry, const InputOptions& options) {
+                      const std::set<uint64_t>& attributed_checksums, RegistryView& registry,
+                      const InputOptions& options) {
   std::vector<FileVersion> retractions = fetch_later_retractions(first_version, file, registry);
+  std::erase_if(retractions,
+                [&](const FileVersion& version) { return attributed_checksums.contains(version.checksum); });
   const auto has_enough_records = [&] {
     uint64_t count = 0;
     for (const FileVersion& version : retractions) count += version.record_count - version.omitted_record_count;
-    return count >= record_count + duplicate_record_count;
+    return count >= record_count;
   };
   if (!has_enough_records()) return false;
   std::map<uint32_t, std::set<uint64_t>> checksums;  // By added_column_count.
   for (const FileVersion& version : retractions)
     checksums[version.added_column_count].insert_range(version.scattered_checksums);
   for (auto& [count, values] : checksums)
-    values = select_present_checksums(file.make_view(count), record_count, values, options);
+    values = select_checksums(file.make_view(count), record_count, options,
+                              [&](uint64_t checksum) { return values.contains(checksum); });
   std::erase_if(retractions, [&](const FileVersion& version) {
     return std::ranges::none_of(version.scattered_checksums, [&](uint64_t checksum) {
       return checksums.at(version.added_column_count).contains(checksum);
@@ -75,48 +80,26 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
   StoredPrefix prefix{.version = matches.front().version.value()};
   const FileVersion* removed_version = nullptr;  // The longest since the file was last stored in full.
   std::vector<const FileVersion*> live_versions;
-  const auto add_removed_version = [&](const FileVersion& version) {
-    if (removed_version == nullptr || version.record_count >= removed_version->record_count) removed_version = &version;
-  };
   const std::set<uint64_t> matched_checksums(std::from_range, matches | std::views::transform([](const auto& match) {
                                                                 return match.version.value().checksum;
                                                               }));
-  std::map<uint64_t, std::vector<const FileVersion*>> retracted_versions;  // By checksum.
-  const FileVersion* cancelled_duplicate = nullptr;  // Its records were stored more often than they were retracted.
-  const auto is_version_cancelled = [&](const FileVersion& version) {
-    if (!is_retracted(version, registry)) return false;
-    std::vector<const FileVersion*>& duplicates = retracted_versions[version.checksum];
-    duplicates.push_back(&version);
-    if (version.is_appended || !matched_checksums.contains(version.checksum)) return true;
-    const std::optional<size_t> retraction_count = count_retractions(*duplicates.front(), registry);
-    // Without a count, one of several duplicates may be live.
-    if (!retraction_count && duplicates.size() > 1) prefix.is_removal_exact = false;
-    if (!retraction_count || duplicates.size() <= *retraction_count) return true;
-    cancelled_duplicate = duplicates.front();
-    return false;
-  };
-  for (const RegistryMatch& match : predecessors) {
+  const std::vector<VersionState> states = list_version_states(predecessors, registry, matched_checksums);
+  std::set<uint64_t> attributed_checksums;
+  for (const auto& [match, state] : std::views::zip(predecessors, states)) {
     const FileVersion& version = match.version.value();
-    const bool is_matched = matched_checksums.contains(version.checksum);
-    if (is_copy_version(version)) continue;
-    if (!match.is_undone && is_version_cancelled(version)) {
-      // The retraction of a grown file also cancels its earlier versions, with which `file` may still start.
-      std::erase_if(live_versions, [&](const FileVersion* live) {
-        const bool is_cancelled = live->record_count <= version.record_count &&
-                                  (is_matched || (version.is_appended && have_same_origin(*live, version)));
-        if (is_cancelled) add_removed_version(*live);
-        prefix.is_retracted |= is_cancelled;
-        return is_cancelled;
-      });
-      if (is_matched) add_removed_version(version);
-      prefix.is_retracted |= is_matched;
-    } else if (is_matched && match.is_undone) {
-      add_removed_version(version);
-      prefix.is_removal_exact &= !version.is_appended || version.omitted_record_count > 0;
-    } else if (is_matched) {
+    if (state == VersionState::kRetracted)
+      attributed_checksums.insert_range(list_last_retractions(version, registry) |
+                                        std::views::transform(&FileVersion::checksum));
+    if (state == VersionState::kCopy || !matched_checksums.contains(version.checksum)) continue;
+    if (state == VersionState::kLive) {
       if (!version.is_appended) removed_version = nullptr, prefix.is_removal_exact = true, prefix.is_retracted = false;
       live_versions.push_back(&version);
+      continue;
     }
+    if (removed_version == nullptr || version.record_count >= removed_version->record_count) removed_version = &version;
+    prefix.is_retracted |= state == VersionState::kRetracted;
+    prefix.is_removal_exact &=
+        state == VersionState::kRetracted || !version.is_appended || version.omitted_record_count > 0;
   }
   prefix.version = removed_version != nullptr ? *removed_version
                    : live_versions.empty()    ? prefix.version
@@ -135,10 +118,8 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
   }
   if (end_index < prefix.version.record_count)
     prefix.removed_ranges.emplace_back(end_index, prefix.version.record_count);
-  if (cancelled_duplicate != nullptr) first_version = cancelled_duplicate;
-  const uint64_t duplicate_record_count = cancelled_duplicate == nullptr ? 0 : cancelled_duplicate->record_count;
   if (prefix.removed_ranges.empty() &&
-      may_be_retracted(file, *first_version, end_index, duplicate_record_count, registry, options)) {
+      may_be_retracted(file, *first_version, end_index, attributed_checksums, registry, options)) {
     prefix.removed_ranges.emplace_back(0, end_index);
     prefix.is_removal_exact = false;
     prefix.is_retracted = true;

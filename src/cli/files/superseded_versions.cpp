@@ -6,18 +6,6 @@
 namespace tercet {
 namespace {
 
-// Compares the counts and the sampled records.
-bool may_continue_version(const FileVersion& appended, const FileVersion& earlier) {
-  if (appended.omitted_record_count == 0 ? earlier.record_count >= appended.record_count
-                                         : earlier.record_count != appended.omitted_record_count)
-    return false;
-  if (appended.added_column_count != earlier.added_column_count) return have_same_origin(appended, earlier);
-  const size_t sample_count = std::bit_width(earlier.record_count - 1);
-  return appended.first_record_checksum == earlier.first_record_checksum &&
-         std::ranges::equal(appended.record_samples | std::views::take(sample_count),
-                            earlier.record_samples | std::views::take(sample_count));
-}
-
 // Returns the one of `earlier_matches` whose records the ingest of `appended` omitted, or null if that is ambiguous.
 const FileVersion* find_continued_version(const FileVersion& appended, std::span<const RegistryMatch> earlier_matches) {
   // Several logs from one path can have equal counts and samples, so the inode takes precedence.

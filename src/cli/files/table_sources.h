@@ -3,12 +3,14 @@
 
 #include "cli/files/tracked_file.h"
 #include "client/registry_view.h"
+#include "formats/input/options.h"
 
 namespace tercet {
 
 // Returns the `files` that may repeat rows of a file that their table has removed, and whose records the dataset has.
 // It follows fetch_versions.
-std::set<const TrackedFile*> find_files_with_stored_sources(std::span<const TrackedFile> files, RegistryView& registry);
+std::set<const TrackedFile*> find_files_with_stored_sources(std::span<const TrackedFile> files, RegistryView& registry,
+                                                            const InputOptions& options);
 // Each of `files` is at a new path, and has the records of a stored file. Requires that its table has no more current
 // files with those records than were stored.
 void check_reloaded_copies(std::span<const TrackedFile* const> files, RegistryView& registry);

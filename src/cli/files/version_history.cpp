@@ -20,8 +20,7 @@ RegistryKey make_history_key(uint64_t first_checksum, uint64_t index) {
 }
 
 uint64_t get_history_size(uint64_t first_checksum, const RegistryView& registry) {
-  const RegistryMatch* match = registry.find_entry(make_history_size_key(first_checksum));
-  return match == nullptr ? 0 : match->version.value().record_count;
+  return registry.get_counter(make_history_size_key(first_checksum));
 }
 
 // The first host that stores a file from a path has the key without a host.
@@ -58,6 +57,15 @@ RegistryKey make_sample_key(TrackedFile file, const FileVersion& version) {
   const size_t sample_count = std::bit_width(std::max<uint64_t>(complete_count, 1) - 1);
   file.records.samples.assign_range(version.record_samples | std::views::take(sample_count));
   return file.list_sample_keys().back();
+}
+
+// Returns `file` with the first records of `version`, and so with the keys of its history.
+TrackedFile make_version_view(const FileVersion& version, const TrackedFile& file) {
+  TrackedFile view = file.make_sibling(file.input.canonical_path);
+  view.records = {.count = version.record_count,
+                  .first_checksum = version.first_record_checksum,
+                  .samples = version.record_samples};
+  return view;
 }
 
 // Returns the versions with the first record of `view`, the oldest first.
@@ -112,6 +120,17 @@ bool have_same_origin(const FileVersion& left, const FileVersion& right) {
          (left.inode_hash != 0 && left.inode_hash == right.inode_hash);
 }
 
+bool may_continue_version(const FileVersion& later, const FileVersion& earlier) {
+  if (later.omitted_record_count == 0 ? earlier.record_count >= later.record_count
+                                      : earlier.record_count != later.omitted_record_count)
+    return false;
+  if (later.added_column_count != earlier.added_column_count) return have_same_origin(later, earlier);
+  const size_t sample_count = std::bit_width(earlier.record_count - 1);
+  return later.first_record_checksum == earlier.first_record_checksum &&
+         std::ranges::equal(later.record_samples | std::views::take(sample_count),
+                            earlier.record_samples | std::views::take(sample_count));
+}
+
 bool is_local_version(const FileVersion& version, const TrackedFile& file, const std::string& path) {
   if (version.host_hash == 0 || version.host_hash == get_host_hash()) return true;
   // A container can have a new host name in each run, and several hosts can mount one directory.
@@ -160,9 +179,27 @@ std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const Regi
   return matches;
 }
 
-size_t count_equal_versions(const TrackedFile& file, const RegistryView& registry) {
-  return std::ranges::count(list_history(file, registry), file.records.checksum,
-                            [](const RegistryMatch* match) { return match->version.value().checksum; });
+void fetch_histories(std::span<const FileVersion> versions, const TrackedFile& file, RegistryView& registry) {
+  std::vector<TrackedFile> views;
+  for (const FileVersion& version : versions) views.push_back(make_version_view(version, file));
+  fetch_versions(views, registry);
+  std::map<uint64_t, FileVersion> listed_versions;  // By checksum.
+  for (const FileVersion& version : versions) {
+    for (const auto& [listed, is_undone] : list_related_versions(version, file, registry))
+      listed_versions.try_emplace(listed.value().checksum, *listed);
+  }
+  fetch_retractions(std::vector(std::from_range, listed_versions | std::views::values), registry);
+}
+
+std::vector<RegistryMatch> list_related_versions(const FileVersion& version, const TrackedFile& file,
+                                                 const RegistryView& registry) {
+  std::vector<RegistryMatch> matches;
+  for (const RegistryMatch* match : list_history(make_version_view(version, file), registry)) {
+    const FileVersion& listed = match->version.value();
+    if (listed.is_appended || listed.checksum == version.checksum || listed.record_count < version.record_count)
+      matches.push_back(*match);
+  }
+  return matches;
 }
 
 bool may_have_live_records(const RegistryMatch* match) {

@@ -21,13 +21,18 @@ const RegistryMatch* find_path_version(const TrackedFile& file, const RegistryVi
 // Returns the versions from which `file` may have grown, the oldest first: that at its path, and those that start as it
 // does. It omits most versions that share only the first record.
 std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const RegistryView& registry);
-// Returns how many versions, undone or not, have the records of `file`.
-size_t count_equal_versions(const TrackedFile& file, const RegistryView& registry);
+// Fetches list_related_versions of each of `versions`, with their retractions. `file` is any file of this ingest.
+void fetch_histories(std::span<const FileVersion> versions, const TrackedFile& file, RegistryView& registry);
+// Returns the versions that may be duplicates, earlier versions or later ones of `version`, the oldest first.
+std::vector<RegistryMatch> list_related_versions(const FileVersion& version, const TrackedFile& file,
+                                                 const RegistryView& registry);
 
 // Such a version describes a skipped file. `ingest_id`, `is_appended` and `omitted_record_count` are the original's.
 inline bool is_copy_version(const FileVersion& version) { return version.status_hash == 0; }
 // Compares the paths and the inodes.
 bool have_same_origin(const FileVersion& left, const FileVersion& right);
+// Returns whether `later` may have grown from `earlier`, by the counts and the sampled records.
+bool may_continue_version(const FileVersion& later, const FileVersion& earlier);
 // Is also true if earlier ingests than the undone one have stored some.
 bool may_have_live_records(const RegistryMatch* match);
 

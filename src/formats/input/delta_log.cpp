@@ -153,6 +153,7 @@ struct PartitionRemovals {
   // The number of `paths` up to the last deletion. A deleted file may have had the rows of any earlier one.
   size_t deleted_count = 0;
   ColumnRanges deleted_ranges;
+  size_t undescribed_count = 0;  // Like `deleted_count`, for the files whose commits have expired.
 };
 
 class LogReplay {
@@ -171,10 +172,12 @@ class LogReplay {
         file.provenance = entry->second.provenance;  // The commit only restates the file.
       } else {
         const PartitionRemovals& removals = get_removals(file);
-        auto& [may_be_rewritten, removed_paths, source_count] = file.provenance;
+        auto& [may_be_rewritten, removed_paths, source_count, undescribed_count] = file.provenance;
         may_be_rewritten |= !actions.removals.empty() || removed_rewritten_paths_.contains(file_path);
         // A `remove` action may omit `partitionValues`, so its file can be from any partition.
-        may_be_rewritten |= !file.partition_fields.empty() && get_removals({}).deleted_count > 0;
+        may_be_rewritten |=
+            !file.partition_fields.empty() && get_removals({}).deleted_count + get_removals({}).undescribed_count > 0;
+        undescribed_count = removals.undescribed_count;
         removed_paths = removals.paths;
         if (may_share_rows(file.column_ranges, removals.deleted_ranges)) source_count = removals.deleted_count;
         if (may_be_rewritten) source_count = removed_paths->size();
@@ -244,9 +247,13 @@ class LogReplay {
         node ? std::move(node.mapped())
              : DeltaFile{.partition_fields = parse_partition_fields(action), .provenance = {.may_be_rewritten = true}};
     if (file.provenance.may_be_rewritten) removed_rewritten_paths_.insert(path);
-    auto& [paths, deleted_count, deleted_ranges] = get_removals(file);
+    auto& [paths, deleted_count, deleted_ranges, undescribed_count] = get_removals(file);
     paths->push_back(path);
     if (!is_data_change(action)) return;
+    if (!node) {
+      undescribed_count = paths->size();
+      return;
+    }
     deleted_ranges = deleted_count == 0 ? file.column_ranges : merge_column_ranges(deleted_ranges, file.column_ranges);
     deleted_count = paths->size();
   }

@@ -28,6 +28,7 @@ struct RowProvenance {
   // The files that the table has removed from this partition, oldest first. The first `source_count` may have had them.
   std::shared_ptr<const std::vector<std::string>> removed_paths;
   size_t source_count = 0;
+  size_t undescribed_count = 0;  // Likewise, but the log no longer has statistics that could show otherwise.
 };
 
 struct InputFile {
