@@ -9,6 +9,6 @@ its rows were undone, and the advised ingest stores them twice. Release 0.4.0 st
 
 **Fix.** An ingest that reuses the ID rewrites the undo entry with a version, and the leader then applies the undo only to older
 entries. An ingest with `--batch-id` makes one more lookup. The undo's own change index is no limit, since a version is written
-again when a later one displaces it. An undone version that is displaced after the reuse counts as live, as in 0.4.0.
+again when a later one displaces it. [A later fix](reused-batch-id-shares-undo-state.md) covers that.
 
 **Test.** `ingest_repeated_batches: a_file_grows_after_its_reused_batch_id_is_forgotten`.

@@ -10,11 +10,13 @@ version.
 **Cause.** A version names its ingest only by ID. `find_undo_limit` gives all versions the state of the remembered ingest, and
 `append_to_history` gives a displaced version a new change index.
 
-**Fix.** Open. Proposed: apply a remembered ingest's state only to entries from its change index on, and store `is_undone` in a
-displaced version.
+**Fix.** Once a dataset has forgotten an ingest, each ingest with `--batch-id` writes a *reuse* entry: the change index at which each earlier use of the ID
+ended, and whether that was undone. The leader returns an older version without an ID, or with one that is always undone, so the state survives a
+displacement. No stored type changes.
 
-Not attempted: `IngestRecord` has no change index of its commit, since `mark_undone` rewrites its entry, and `FileVersion` has no
-`is_undone`. Both parts of that proposal change a stored format.
+**Failed attempt.** With only the leader doing so, the reusing ingest itself displaced an earlier version under its ID. The client now does the same first.
 
-**Test.** `open_registry_finds: the_undo_of_a_reused_batch_id_leaves_the_earlier_file_stored`,
-`an_undone_file_stays_undone_after_its_batch_id_is_reused`.
+**Cost.** One entry per such ingest, and one more lookup per batch ID in a read of the registry. Errors call an earlier use "an earlier batch". An ID is
+refused after 256 alternations between undone and live uses. A reuse by an earlier client is not separated.
+
+**Test.** `ingest_version_history: each_ingest_of_a_reused_batch_id_has_its_own_undo`.

@@ -7,6 +7,8 @@ because it "does not start with" its stored records, which it does. Release 0.4.
 
 **Cause.** `find_stored_records` takes the shorter file first. That continues the stored version, and supersedes it for the log.
 
-**Fix.** Open. Proposed: of files that diverge after a stored version, take first the one with its path or inode.
+**Fix.** `sort_by_precedence` takes first the files that may continue the version at their own path, with their shorter copies.
 
-**Test.** `open_registry_finds: a_log_grows_while_a_shorter_file_with_its_start_arrives`.
+**Cost.** None.
+
+**Test.** `ingest_version_history: a_log_grows_while_a_shorter_file_with_its_start_arrives`.

@@ -8,9 +8,10 @@ stores only the new rows.
 
 **Cause.** `find_continued_version` takes the latest version with the same path, count and samples, although the inodes differ.
 
-**Fix.** It prefers a version with the same inode.
+**Fix.** A version records the checksum of the one that it continued, so the samples decide only for the versions of earlier clients.
 
-**Limit.** Before finalize, or if the log returned with another inode, the path still decides. Superseding neither version would
-let a new file lose its first rows.
+**Failed attempt.** Preferring the same inode did not help before finalize, or if the log returned with another inode.
 
-**Test.** `ingest_version_history: a_log_grows_after_a_similar_log_grew_at_its_earlier_path`.
+**Cost.** 8 bytes per grown version, in a field that feature version 6 has.
+
+**Test.** `ingest_version_history: a_log_grows_after_a_similar_log_grew_at_its_earlier_path`, `a_log_grows_after_a_similar_log_returned_with_another_inode`.

@@ -9,7 +9,6 @@ exit status 0, and without a note if it has the path of that log. Release 0.4.0 
 stored file grew into other rows.
 
 **Fix.** `remove_superseded_versions` drops a matching version that a live, non-matching version continued, and likewise its
-ancestors. A recorded copy that has not grown keeps it. Before `cluster finalize` there are no inodes, so a renamed file counts as
-such a copy.
+ancestors. A recorded copy that has not grown keeps it.
 
 **Test.** `ingest_version_history: a_new_log_starts_with_an_early_version_of_another`, `a_new_log_starts_with_several_superseded_versions`, `a_copy_grows_after_its_original_grew_into_other_rows`.

@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+import test_ingest_version_history
 from support.cluster import Cluster
 from test_ingest_skip_stored import Spool, forget_ingests
 from test_ingest_version_history import rename_file, store_file
@@ -69,3 +70,19 @@ def test_a_log_grows_after_its_copy_grew_before_finalize(unfinalized_cluster):
     store_file(spool, "copy.csv", [7, 8, 9, 10])
     store_file(spool, "log.csv", [7, 8, 30])
     assert spool.read_values() == [7, 8, 9, 10, 30]
+
+
+def test_a_log_grows_and_is_renamed_after_its_copy_grew_before_finalize(unfinalized_cluster):
+    spool = Spool(unfinalized_cluster)
+    store_file(spool, "log.csv", [7, 8])
+    store_file(spool, "copy.csv", [7, 8])
+    store_file(spool, "copy.csv", [7, 8, 9, 10])
+    rename_file(spool, "log.csv", "log-1.csv")
+    store_file(spool, "log-1.csv", [7, 8, 30])
+    assert spool.read_values() == [7, 8, 9, 10, 30]
+
+
+def test_a_log_grows_after_a_similar_log_grew_before_finalize(unfinalized_cluster):
+    test_ingest_version_history.test_a_log_grows_after_a_similar_log_grew_at_its_earlier_path(
+        Spool(unfinalized_cluster)
+    )

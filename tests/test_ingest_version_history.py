@@ -3,9 +3,10 @@
 import gzip
 
 import pytest
+from support.storage import configure_storage
 from test_ingest import ingest_within_memory_limit
 from test_ingest_retractions import read_net_values, retract_files
-from test_ingest_skip_stored import Spool
+from test_ingest_skip_stored import Spool, forget_ingests
 
 
 @pytest.fixture(scope="module")
@@ -247,3 +248,108 @@ def test_a_retraction_of_two_files_is_noticed_after_hundreds_of_later_ones(spool
     for values in (range(1001, 1300), [1300], range(1301, 1600)):
         retract_files(spool, {str(value): [value] for value in values})
     assert "undone or retracted" in try_store_file(spool, "log.csv", [1, 2, 3])[1]
+
+
+def forget_earlier_ingests(spool):
+    forget_ingests(spool.cluster, spool.dataset)
+    configure_storage(spool.cluster, batch_retention_seconds=100_000)
+
+
+@pytest.mark.parametrize("is_displaced", [False, True])
+@pytest.mark.parametrize("are_undone", [(False, True, False), (True, False, True), (True, True, False)], ids=str)
+def test_each_ingest_of_a_reused_batch_id_has_its_own_undo(spool, are_undone, is_displaced):
+    logs = {f"{index}.csv": [0 if is_displaced else index, 10 * index] for index in range(1, 4)}
+    for (name, values), is_undone in zip(logs.items(), are_undone, strict=True):
+        store_file(spool, name, values, "--batch-id", "reused")
+        if is_undone:
+            undo_batch(spool, "reused")
+        if name != "3.csv":
+            forget_earlier_ingests(spool)
+    for _ in range(2):
+        for (name, values), is_undone in zip(logs.items(), are_undone, strict=True):
+            status, output = try_store_file(spool, name, [*values, values[-1] + 1])
+            assert status == (2 if is_undone else 0), output
+            if is_undone:
+                assert "undone since" in output
+                spool.write_file(name, values)
+            else:
+                values.append(values[-1] + 1)
+        forget_earlier_ingests(spool)
+    live_logs = [values for values, is_undone in zip(logs.values(), are_undone, strict=True) if not is_undone]
+    assert spool.read_values() == sorted(value for values in live_logs for value in values)
+
+
+def test_a_log_grows_while_a_shorter_file_with_its_start_arrives(spool):
+    store_file(spool, "log.csv", [7, 8])
+    spool.write_file("log.csv", [7, 8, 9, 10])
+    spool.write_file("copy.csv", [7, 8, 9])
+    store_file(spool, "other.csv", [7, 8, 30])
+    assert spool.read_values() == [7, 7, 8, 8, 9, 10, 30]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_new_file_starts_with_an_early_version_of_a_log_that_was_stored_in_full_again(spool, is_replaced):
+    store_file(spool, "log.csv", [7, 8])
+    spool.write_file("_log.csv" if is_replaced else "log.csv", [7, 8, 9, 10])
+    if is_replaced:
+        rename_file(spool, "_log.csv", "log.csv")
+    spool.run_ingest("--batch-id", "second")
+    store_file(spool, "other.csv", [7, 8, 30])
+    assert spool.read_values() == [7, 7, 7, 8, 8, 8, 9, 10, 30]
+
+
+def test_a_rotated_log_grows_after_another_with_its_start_was_stored_in_full(spool):
+    store_file(spool, "log.csv", [7, 8])
+    rename_file(spool, "log.csv", "_old.csv")
+    spool.write_file("log.csv", [7, 8, 30])
+    spool.run_ingest("--batch-id", "second")
+    rename_file(spool, "_old.csv", "old.csv")
+    store_file(spool, "old.csv", [7, 8, 9])
+    assert spool.read_values() == [7, 7, 8, 8, 9, 30]
+
+
+@pytest.mark.parametrize("is_original_stored", [False, True])
+def test_one_of_two_reordered_copies_grows_after_a_retraction(spool, is_original_stored):
+    spool.write_file("a.csv", [1, 2, 3])
+    if is_original_stored:
+        spool.store_new()
+    spool.write_file("b.csv", [3, 2, 1])
+    store_file(spool, "c.csv", [3, 2, 1])
+    retract_files(spool, {"x": [1, 2, 3]})
+    assert "retracted since" in try_store_file(spool, "b.csv", [3, 2, 1, 4])[1]
+
+
+def test_a_reordered_copy_grows_and_is_rotated(spool):
+    store_file(spool, "a.csv", [0, 1, 2, 3])
+    store_file(spool, "b.csv", [0, 3, 1, 2])
+    store_file(spool, "other.csv", [0, 50, 51])
+    rename_file(spool, "b.csv", "b-1.csv")
+    store_file(spool, "b-1.csv", [0, 3, 1, 2, 4])
+    assert spool.read_values() == [0, 0, 1, 2, 3, 4, 50, 51]
+
+
+@pytest.mark.parametrize("values", [[3, 2, 1, 0], [0, 3, 2, 1]], ids=["other_start", "same_start"])
+@pytest.mark.parametrize("history", ["live", "undone_part", "forgotten_undo"])
+def test_a_reordered_copy_that_grows_is_refused_unless_its_original_is_known_to_be_whole(spool, history, values):
+    store_file(spool, "a.csv", range(4 if history == "forgotten_undo" else 2), "--batch-id", "first")
+    store_file(spool, "a.csv", range(4))
+    if history != "live":
+        undo_batch(spool, "first")
+    if history == "forgotten_undo":
+        forget_earlier_ingests(spool)
+    store_file(spool, "b.csv", values)
+    status, output = try_store_file(spool, "b.csv", [*values, 4])
+    assert status == 2 and "delete those rows" in output
+    store_file(spool, "b.csv", [4])
+    assert spool.read_values() == {"live": [0, 1, 2, 3, 4], "undone_part": [2, 3, 4], "forgotten_undo": [4]}[history]
+
+
+def test_a_log_grows_after_a_similar_log_returned_with_another_inode(spool):
+    store_file(spool, "log.csv", [0, 1, 2, 3])
+    rename_file(spool, "log.csv", "_a.csv")
+    store_file(spool, "log.csv", [0, 1, 2, 9], "--store-rewritten")
+    rename_file(spool, "log.csv", "_b.csv")
+    store_file(spool, "log.csv", [0, 1, 2, 3, 4], "--store-rewritten")
+    rename_file(spool, "_b.csv", "b.csv")
+    store_file(spool, "b.csv", [0, 1, 2, 9, 10])
+    assert spool.read_values() == [0, 0, 1, 1, 2, 2, 3, 4, 9, 10]

@@ -10,4 +10,6 @@ RegistryKey hash_key_text(const std::string& text) {
 
 RegistryKey make_undo_key(const std::string& ingest_id) { return hash_key_text("undo " + ingest_id); }
 
+RegistryKey make_reuse_key(const std::string& ingest_id) { return hash_key_text("reuse " + ingest_id); }
+
 }  // namespace tercet

@@ -33,8 +33,8 @@ struct FileVersion {
   bool is_size_exact = false;  // The file did not change between the reading of `size` and of its last record.
   bool is_last_record_complete = false;  // False if unknown.
   bool is_appended = false;              // Earlier ingests may have stored its first records.
-  std::vector<uint64_t>
-      scattered_checksums;  // Of a few records from all parts of the file. Only a path's entry has them.
+  // In a path's entry, those of a few records from all parts of the file. In a history, see get_continued_checksum.
+  std::vector<uint64_t> scattered_checksums;
   SinceVersion<7> since_version_7;
   // With `is_appended`, the number of first records that the ingest omitted; 0 if unknown.
   uint64_t omitted_record_count = 0;
@@ -55,5 +55,13 @@ struct RegistryEntry {
 RegistryKey hash_key_text(const std::string& text);
 // The leader writes this key when it undoes the ingest, since the registry outlasts the ingest's record.
 RegistryKey make_undo_key(const std::string& ingest_id);
+// An ingest whose ID a forgotten one may have had writes this key. The `scattered_checksums` of its version are a pair
+// for each such ingest, the oldest first: a change index, and 1 if the previous ingest with the ID was undone. An entry
+// belongs to the first previous ingest whose index is not below the entry's.
+RegistryKey make_reuse_key(const std::string& ingest_id);
+
+// The leader returns the versions of a previous ingest with this ID if it was undone, and otherwise with none. They
+// then keep their state if a client writes them again.
+inline constexpr std::string_view kUndoneIngestId("\0", 1);
 
 }  // namespace tercet

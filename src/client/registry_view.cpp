@@ -79,6 +79,12 @@ const UntrackedFiles& RegistryView::fetch_untracked_files() {
   return untracked_files;
 }
 
+void RegistryView::release_ingest_id(const std::string& ingest_id) {
+  for (auto& [version, is_undone] : matches_ | std::views::values) {
+    if (version && version->ingest_id == ingest_id) version->ingest_id = is_undone ? kUndoneIngestId : "";
+  }
+}
+
 void RegistryView::write_entries(std::span<const RegistryEntry> entries) {
   for (const auto chunk : entries | std::views::chunk(kMaxRegistryRequestSize))
     call_upload_route(cluster_, WriteRegistryRequest{dataset_, get_position(), {chunk.begin(), chunk.end()}});

@@ -31,6 +31,9 @@ class RegistryView {
   std::map<size_t, IngestedFile> fetch_ingested_files(std::span<const InputFileDigest> digests);
   // Reads the whole index at the first call, if it has such files.
   const UntrackedFiles& fetch_untracked_files();
+  // Precedes the commit of a new ingest `ingest_id`. Gives the fetched versions with that ID the one that the leader
+  // will return for them; see kUndoneIngestId.
+  void release_ingest_id(const std::string& ingest_id);
   // Stores entries that describe records which are already stored. The leader ignores them after a conflicting change.
   void write_entries(std::span<const RegistryEntry> entries);
 

@@ -15,6 +15,10 @@
 namespace tercet {
 namespace {
 
+bool has_ingest_id(const FileVersion& version) {
+  return !version.ingest_id.empty() && version.ingest_id != kUndoneIngestId;
+}
+
 // Compares the first record, and the other sampled ones among the first `record_count`.
 bool have_equal_samples(const TrackedFile& file, const FileVersion& version, uint64_t record_count) {
   const FileRecords& records = file.get_records(version.added_column_count);
@@ -128,7 +132,7 @@ void refuse_changed_record(const TrackedFile& file, const FileVersion& version, 
 }
 
 std::string describe_ingests(const FileVersion& version) {
-  if (version.ingest_id.empty()) return "an earlier batch";
+  if (!has_ingest_id(version)) return "an earlier batch";
   return format_text("batch \"{}\"{}", version.ingest_id, version.is_appended ? " and earlier ones" : "");
 }
 
@@ -169,7 +173,7 @@ std::vector<RegistryMatch> list_stored_prefixes(const TrackedFile& file, std::sp
     check_file_is_new(file.make_view(version.added_column_count), version,
                       has_checksum(version, version.record_count - 1, version.checksum - version.last_record_checksum));
   }
-  remove_superseded_versions(matches, predecessors, registry);
+  remove_superseded_versions(matches, predecessors, file.status.value_or(FileStatus()).inode_hash, registry);
   return matches;
 }
 
@@ -256,7 +260,7 @@ void check_file_not_edited(TrackedFile file, const FileVersion& version, const I
       "If rows were only added, delete the stored rows from it. If the stored rows were all retracted, or if it "
       "is a new file, pass --store-rewritten",
       file.input.path, file.records.count > version.record_count ? "grown" : "changed", describe_ingests(version),
-      version.is_appended || version.ingest_id.empty()
+      version.is_appended || !has_ingest_id(version)
           ? ""
           : format_text(", or ingest all files of that batch with --replace \"{}\" and without --skip-stored",
                         version.ingest_id));

@@ -33,6 +33,24 @@ std::vector<EarlierChecksums> list_earlier_checksums(std::span<const TrackedFile
   return earlier_checksums;
 }
 
+// Returns the entries that separate the versions of a new ingest from those of forgotten ones with its ID.
+std::vector<RegistryEntry> list_reuse_entries(const std::string& ingest_id, RegistryView& registry) {
+  constexpr size_t kMaxReuseCount = 256;  // An entry must fit a page of the index.
+  const RegistryKey undo_key = make_undo_key(ingest_id), reuse_key = make_reuse_key(ingest_id);
+  registry.fetch_entries(std::array{undo_key, reuse_key});
+  const RegistryMatch *undo = registry.find_entry(undo_key), *reuse = registry.find_entry(reuse_key);
+  FileVersion version = reuse == nullptr ? FileVersion() : reuse->version.value();
+  std::vector<uint64_t>& words = version.scattered_checksums;
+  const uint64_t is_undone = undo != nullptr && !undo->version ? 1 : 0;
+  if (!words.empty() && words.back() == is_undone) words.resize(words.size() - 2);  // One pair covers both.
+  check_input(words.size() < 2 * kMaxReuseCount, "batch ID \"{}\" was reused and undone too often; use another",
+              ingest_id);
+  words.append_range(std::array{registry.get_position().change_index, is_undone});
+  std::vector<RegistryEntry> entries = {{reuse_key, std::move(version)}};
+  if (is_undone != 0) entries.push_back({undo_key, FileVersion()});  // The version limits the undo to earlier entries.
+  return entries;
+}
+
 // Stores one selection of files.
 class IngestAttempt {
  public:
@@ -127,15 +145,12 @@ class IngestAttempt {
                                 .timezone = selection_.options.values.timezone};
     for (const auto& [id, name] : outcome_.report.exporter_names | std::views::take(kMaxReportedExporterCount))
       provenance.exporter_names.emplace(id, name.substr(0, kMaxReportedExporterSize));
+    const bool may_reuse_id = has_batch_id() && registry.has_forgotten_ingests();
+    if (may_reuse_id) registry.release_ingest_id(outcome_.batch_id);
     provenance.registry_entries =
         list_new_entries(selection_.files, registry, outcome_.batch_id, request_.skips_stored_files);
     if (has_device_names()) provenance.registry_entries->push_back({.key = make_device_names_key()});
-    if (has_batch_id()) {
-      // The version limits the undo of a forgotten ingest with this ID to the earlier entries.
-      const RegistryKey key = make_undo_key(outcome_.batch_id);
-      registry.fetch_entries({&key, 1});
-      if (registry.find_entry(key) != nullptr) provenance.registry_entries->push_back({key, FileVersion()});
-    }
+    if (may_reuse_id) provenance.registry_entries->append_range(list_reuse_entries(outcome_.batch_id, registry));
     return provenance;
   }
 
@@ -182,6 +197,7 @@ class IngestAttempt {
       RegistryView registry(cluster_, request_.dataset, request_.replaced_id);
       if (stores_whole_files()) {
         check_batch_not_forgotten(selection_.files, registry, request_.batch_id);
+        find_repeated_versions(selection_.files, registry, fixed_options_);
       } else {
         check_files_not_grown(selection_.files, registry, fixed_options_, request_.thread_count);
       }

@@ -79,11 +79,13 @@ std::optional<FileVersion> find_live_version(const TrackedFile& file, const File
   fetch_histories({&version, 1}, file, registry);
   const std::vector<RegistryMatch> history = list_related_versions(version, file, registry);
   const std::vector<VersionState> states = list_version_states(history, registry);
+  FileVersion unsampled_version = version;
+  unsampled_version.scattered_checksums.clear();
   std::optional<FileVersion> live_version;
   for (const auto& [match, state] : std::views::zip(history, states)) {
     const FileVersion& stored = match.version.value();
     if (state == VersionState::kLive && stored.path == file.input.canonical_path &&
-        (stored.checksum == version.checksum || may_continue_version(version, stored)) &&
+        (stored.checksum == version.checksum || may_continue_version(unsampled_version, stored)) &&
         (!live_version || live_version->record_count <= stored.record_count))
       live_version = stored;
   }
@@ -181,6 +183,26 @@ void check_not_partial_copy(const TrackedFile& file, const RegistryView& registr
   }
 }
 
+// Returns `files` in the order in which they claim stored records: first the files that may continue the version at
+// their own path, with their shorter copies. In each group, the shorter is first.
+std::vector<TrackedFile*> sort_by_precedence(std::span<TrackedFile> files, const RegistryView& registry) {
+  std::multimap<uint64_t, FileVersion> grown_versions;  // By the first record's checksum.
+  std::set<const TrackedFile*> grown_files;
+  for (const TrackedFile& file : files) {
+    const RegistryMatch* previous = find_path_version(file, registry);
+    if (previous == nullptr || !may_start_with(file, previous->version.value())) continue;
+    grown_files.insert(&file);
+    grown_versions.emplace(file.records.first_checksum, file.make_version(""));
+  }
+  std::vector<TrackedFile*> sorted_files = sort_by_record_count(files);
+  std::ranges::stable_partition(sorted_files, [&](const TrackedFile* file) {
+    const auto [begin, end] = grown_versions.equal_range(file->records.first_checksum);
+    return grown_files.contains(file) ||
+           std::any_of(begin, end, [&](const auto& entry) { return may_be_start_of(*file, entry.second); });
+  });
+  return sorted_files;
+}
+
 // Sets `stored_record_count` and `stored_checksum` of `files`, none of which has the same records as a stored file.
 void find_stored_records(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options,
                          size_t thread_count, std::set<std::string>& notes) {
@@ -188,7 +210,7 @@ void find_stored_records(std::span<TrackedFile> files, RegistryView& registry, c
   std::map<uint64_t, std::vector<const TrackedFile*>> unstored_files;
   std::map<uint64_t, std::vector<RegistryMatch>> grown_versions;
   std::vector<const TrackedFile*> new_files;
-  for (TrackedFile* file : sort_by_record_count(files)) {
+  for (TrackedFile* file : sort_by_precedence(files, registry)) {
     if (cancels_successor(*file, registry)) continue;
     const uint64_t first_checksum = file->records.first_checksum;
     check_not_prefixes(unstored_files[first_checksum], *file, options);
@@ -503,6 +525,21 @@ void check_batch_not_forgotten(std::span<TrackedFile> files, RegistryView& regis
           file.input.path, ingest_id);
       return;  // The leader remembers the ID, and compares the records.
     }
+  }
+}
+
+void find_repeated_versions(std::span<TrackedFile> files, const RegistryView& registry, const InputOptions& options) {
+  for (TrackedFile& file : files) {
+    file.repeated_checksum = 0;
+    const RegistryMatch* previous = find_path_version(file, registry);
+    if (!may_have_live_records(previous) || file.has_changed()) continue;
+    const FileVersion& version = previous->version.value();
+    if (version.record_count >= file.records.count || version.added_column_count > file.records.added_column_count ||
+        !may_start_with(file, version))
+      continue;
+    PrefixChecksums checksums = {{version.record_count, 0}};
+    compute_prefix_checksums(file.make_view(version.added_column_count), options, checksums);
+    if (checksums.at(version.record_count) == version.checksum) file.repeated_checksum = version.checksum;
   }
 }
 

@@ -85,12 +85,15 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
                                                               }));
   const std::vector<VersionState> states = list_version_states(predecessors, registry, matched_checksums);
   std::set<uint64_t> attributed_checksums;
+  bool is_unverified = false;
   for (const auto& [match, state] : std::views::zip(predecessors, states)) {
     const FileVersion& version = match.version.value();
     if (state == VersionState::kRetracted)
       attributed_checksums.insert_range(list_last_retractions(version, registry) |
                                         std::views::transform(&FileVersion::checksum));
     if (state == VersionState::kCopy || !matched_checksums.contains(version.checksum)) continue;
+    // The parts of an original in another row order are not ranges of `file`.
+    is_unverified |= is_unverified_version(version) || (version.is_appended && !may_start_with(file, version));
     if (state == VersionState::kLive) {
       if (!version.is_appended) removed_version = nullptr, prefix.is_removal_exact = true, prefix.is_retracted = false;
       live_versions.push_back(&version);
@@ -124,7 +127,9 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
     prefix.is_removal_exact = false;
     prefix.is_retracted = true;
   }
-  prefix.may_be_of_other_file = !may_continue_stored_file(file, matches, registry);
+  is_unverified &= !prefix.removed_ranges.empty();
+  prefix.is_removal_exact &= !is_unverified;
+  prefix.may_be_of_other_file = is_unverified || !may_continue_stored_file(file, matches, registry);
   return prefix;
 }
 

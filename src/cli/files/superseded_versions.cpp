@@ -9,7 +9,7 @@ namespace {
 // Returns the one of `earlier_matches` whose records the ingest of `appended` omitted, or null if that is ambiguous.
 const FileVersion* find_continued_version(const FileVersion& appended, std::span<const RegistryMatch> earlier_matches) {
   // Several logs from one path can have equal counts and samples, so the inode takes precedence.
-  if (appended.inode_hash != 0 && appended.omitted_record_count > 0) {
+  if (appended.inode_hash != 0 && (appended.omitted_record_count > 0 || get_continued_checksum(appended) != 0)) {
     for (const RegistryMatch& match : earlier_matches | std::views::reverse) {
       const FileVersion& version = match.version.value();
       if (version.inode_hash == appended.inode_hash && may_continue_version(appended, version)) return &version;
@@ -30,8 +30,7 @@ const FileVersion* find_continued_version(const FileVersion& appended, std::span
   return is_ambiguous ? nullptr : continued;
 }
 
-// Returns whether `copy` may be the file of `earlier` after a rename. Below feature version 7, no `inode_hash` shows
-// it.
+// Returns whether `copy` may be the file of `earlier` after a rename. Release 0.4.0 stored no `inode_hash`.
 bool may_be_renamed_version(const FileVersion& earlier, const FileVersion& copy) {
   if (!is_copy_version(copy) || (earlier.inode_hash != 0 && copy.inode_hash != 0) || earlier.path.empty() ||
       earlier.ingest_id != copy.ingest_id)
@@ -43,7 +42,7 @@ bool may_be_renamed_version(const FileVersion& earlier, const FileVersion& copy)
 }  // namespace
 
 void remove_superseded_versions(std::vector<RegistryMatch>& matches, std::span<const RegistryMatch> predecessors,
-                                const RegistryView& registry) {
+                                uint64_t inode_hash, const RegistryView& registry) {
   if (matches.empty()) return;
   const auto get_checksum = [](const RegistryMatch& match) { return match.version.value().checksum; };
   const std::set<uint64_t> matched_checksums(std::from_range, matches | std::views::transform(get_checksum));
@@ -60,11 +59,13 @@ void remove_superseded_versions(std::vector<RegistryMatch>& matches, std::span<c
       continue;
     }
     // After an undo or a retraction, the file may have been corrected.
-    if (!version.is_appended || is_copy_version(version) || predecessors[index].is_undone ||
+    if (!is_grown_version(version) || is_copy_version(version) || predecessors[index].is_undone ||
         is_retracted(version, registry))
       continue;
     const FileVersion* continued = find_continued_version(version, predecessors.first(index));
     if (continued == nullptr || !matched_checksums.contains(continued->checksum)) continue;
+    // Another file with the same start may have been stored in full at its path.
+    if (!version.is_appended && continued->inode_hash == inode_hash && version.inode_hash != inode_hash) continue;
     for (const auto& [earlier_index, match] : std::views::enumerate(predecessors.first(index))) {
       const FileVersion& earlier = match.version.value();
       if (earlier.checksum == continued->checksum && (&earlier == continued || have_same_origin(earlier, *continued) ||

@@ -6,8 +6,8 @@
 namespace tercet {
 
 // Removes those of `matches` whose file, and each recorded copy of it, was continued by a version that does not match.
-// `matches` are the `predecessors` with which one file starts. Their retractions must be fetched.
+// `matches` are the `predecessors` with which the file with `inode_hash` starts. Their retractions must be fetched.
 void remove_superseded_versions(std::vector<RegistryMatch>& matches, std::span<const RegistryMatch> predecessors,
-                                const RegistryView& registry);
+                                uint64_t inode_hash, const RegistryView& registry);
 
 }  // namespace tercet

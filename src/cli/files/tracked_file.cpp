@@ -196,7 +196,10 @@ FileVersion TrackedFile::make_version(const std::string& ingest_id) const {
   version.is_last_record_complete = is_last_record_complete();
   version.is_appended = stored_record_count > 0;
   version.omitted_record_count = stored_record_count;
+  const uint64_t continued_checksum = stored_record_count > 0 ? stored_checksum : repeated_checksum;
+  if (continued_checksum != 0) version.scattered_checksums = {continued_checksum};
   if (is_object_url(input.canonical_path)) return version;
+  if (get_cluster_feature_version() < 7) version.scattered_checksums = {continued_checksum, status.value().inode_hash};
   version.host_hash = get_host_hash();
   version.inode_hash = status.value().inode_hash;
   version.directory_hash = hash_parent_inode(input.canonical_path);

@@ -63,7 +63,8 @@ struct TrackedFile {
   // Reads the status, which must precede any reading of the content.
   TrackedFile(InputFile file, bool is_retraction);
 
-  // These two keys have no version. An entry says that all records of such a file are stored.
+  // An entry of these two keys says that all records of such a file are stored. The second has a version, with only
+  // `is_appended`, if they were last stored in parts.
   RegistryKey make_status_key() const;
   RegistryKey make_content_key() const;
   // These two have the last version that was stored from this path, and with this first record.
@@ -118,6 +119,7 @@ struct TrackedFile {
   uint64_t stored_record_count = 0;
   uint64_t stored_checksum = 0;
   uint32_t stored_added_column_count = 0;
+  uint64_t repeated_checksum = 0;  // Of the version at its path, if it starts with that, but is stored in full.
   // Of the ingests that cancelled an earlier version.
   std::set<std::string> predecessor_retraction_ids;
 };

@@ -121,6 +121,10 @@ bool have_same_origin(const FileVersion& left, const FileVersion& right) {
 }
 
 bool may_continue_version(const FileVersion& later, const FileVersion& earlier) {
+  const uint64_t continued_checksum = get_continued_checksum(later);
+  if (continued_checksum != 0 &&
+      (continued_checksum == earlier.checksum || later.added_column_count == earlier.added_column_count))
+    return continued_checksum == earlier.checksum;
   if (later.omitted_record_count == 0 ? earlier.record_count >= later.record_count
                                       : earlier.record_count != later.omitted_record_count)
     return false;
@@ -149,22 +153,28 @@ const RegistryMatch* find_path_version(const TrackedFile& file, const RegistryVi
 std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const RegistryView& registry) {
   std::vector<RegistryMatch> matches;
   if (!file.status || !file.input.table_directory.empty()) return matches;  // A table's files are immutable.
+  const RegistryMatch* path_match = find_path_version(file, registry);
   const auto add_match = [&](const RegistryMatch* match) {
     // A version has a later schema only if this ingest's is outdated, which the leader notices.
-    if (match != nullptr && match->version.value().added_column_count <= file.records.added_column_count)
-      matches.push_back(*match);
+    if (match->version.value().added_column_count > file.records.added_column_count) return;
+    FileVersion& version = matches.emplace_back(*match).version.value();
+    if (match == path_match) version.scattered_checksums.clear();
+    if (version.scattered_checksums.size() == 2) version.inode_hash = version.scattered_checksums.back();
   };
-  const RegistryMatch* path_match = find_path_version(file, registry);
   bool may_have_prefix = false;  // If so, any later appended version may have superseded or cancelled it.
   const auto add_similar_files = [&](const TrackedFile& view) {
     const std::vector<const RegistryMatch*> history = list_history(view, registry);
+    // The original of a reordered copy has other samples.
+    std::set<uint64_t> checksums = {view.records.checksum};
+    if (path_match != nullptr) checksums.insert(path_match->version.value().checksum);
+    for (const RegistryMatch* match : history) {
+      if (may_start_with(file, match->version.value())) checksums.insert(match->version->checksum);
+    }
     for (const RegistryMatch* match : history) {
       const FileVersion& version = match->version.value();
-      const bool may_be_prefix = may_start_with(file, version);
-      may_have_prefix |= may_be_prefix;
-      if (may_be_prefix || may_be_start_of(file, version) || (may_have_prefix && version.is_appended) ||
-          match == history.back() || version.checksum == view.records.checksum ||
-          (path_match != nullptr && version.checksum == path_match->version.value().checksum))
+      may_have_prefix |= may_start_with(file, version);
+      if (checksums.contains(version.checksum) || may_be_start_of(file, version) || match == history.back() ||
+          (may_have_prefix && is_grown_version(version)))
         add_match(match);
     }
   };
@@ -247,9 +257,11 @@ void RegistryUpdate::append_to_history(FileVersion version) {
   entries_.push_back({make_history_key(first_checksum, size++), std::move(version)});
 }
 
-void RegistryUpdate::add_identity_entries(const TrackedFile& file) {
+void RegistryUpdate::add_identity_entries(const TrackedFile& file, bool is_appended) {
   if (file.status && file.status->is_settled) entries_.push_back({.key = file.make_status_key()});
-  if (file.records.count > 0) entries_.push_back({.key = file.make_content_key()});
+  if (file.records.count == 0) return;
+  entries_.push_back({.key = file.make_content_key()});
+  if (is_appended) entries_.back().version = {.is_appended = true};
 }
 
 void RegistryUpdate::add_path_entry(const TrackedFile& file, FileVersion version) {
@@ -258,34 +270,50 @@ void RegistryUpdate::add_path_entry(const TrackedFile& file, FileVersion version
   entries_.push_back({select_path_key(file, registry_), std::move(version)});
 }
 
+// For a `copy` whose original is not in the history of its first record. The first such copy stands for the original.
+FileVersion RegistryUpdate::make_substitute_version(const TrackedFile& copy, const std::string& ingest_id,
+                                                    bool is_original_whole) {
+  FileVersion version = copy.make_version(ingest_id);
+  if (!is_original_whole) version.is_appended = true, version.omitted_record_count = version.record_count;
+  const bool is_first = substitutes_.emplace(version.first_record_checksum, version.checksum).second;
+  return is_first ? version : make_copy_version(copy, version);
+}
+
 void RegistryUpdate::add_stored_file(const TrackedFile& file, const std::string& ingest_id) {
-  add_identity_entries(file);
+  add_identity_entries(file, file.stored_record_count > 0);
   if (!file.status || file.records.count == 0) return;
   FileVersion version = file.make_version(ingest_id);
   version.retraction_count = count_retraction_files(registry_);
   add_path_entry(file, version);
   set_latest_version(file, version);
   for (const TrackedFile& copy : file.copies) {
-    add_identity_entries(copy);
+    add_identity_entries(copy, version.is_appended);
     const bool has_same_start = copy.records.first_checksum == file.records.first_checksum;
-    const FileVersion copy_version = has_same_start ? make_copy_version(copy, version) : copy.make_version(ingest_id);
+    const FileVersion copy_version = has_same_start ? make_copy_version(copy, version)
+                                                    : make_substitute_version(copy, ingest_id, !version.is_appended);
     add_path_entry(copy, copy_version);
     has_same_start ? append_to_history(copy_version) : set_latest_version(copy, copy_version);
   }
 }
 
 void RegistryUpdate::add_skipped_file(const TrackedFile& file, const std::string& ingest_id) {
-  add_identity_entries(file);
+  const RegistryMatch* content = registry_.find_entry(file.make_content_key());
+  const bool is_appended = content != nullptr && content->version;
+  add_identity_entries(file, is_appended);
   if (file.records.count == 0) return;
-  FileVersion version = file.make_version(ingest_id);
+  std::optional<FileVersion> original;
   bool is_listed = !file.input.table_directory.empty();
   for (const auto& [stored, is_undone] : list_predecessors(file, registry_)) {
-    if (stored.value().checksum != version.checksum || stored->first_record_checksum != version.first_record_checksum)
+    if (stored.value().checksum != file.records.checksum ||
+        stored->first_record_checksum != file.records.first_checksum)
       continue;
-    is_listed |= stored->path == version.path && stored->sample_hash == version.sample_hash &&
+    is_listed |= stored->path == file.input.canonical_path && stored->sample_hash == file.sample_hash &&
                  is_local_version(*stored, file, stored->path);
-    version = make_copy_version(file, *stored);
+    original = stored;
   }
+  FileVersion version = original    ? make_copy_version(file, *original)
+                        : is_listed ? file.make_version(ingest_id)
+                                    : make_substitute_version(file, ingest_id, !ingest_id.empty() && !is_appended);
   // A version at this path with the same first record may be a longer one of this file.
   const RegistryMatch* previous = find_path_version(file, registry_);
   if (previous == nullptr || previous->version.value().first_record_checksum != file.records.first_checksum)

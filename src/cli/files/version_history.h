@@ -29,9 +29,21 @@ std::vector<RegistryMatch> list_related_versions(const FileVersion& version, con
 
 // Such a version describes a skipped file. `ingest_id`, `is_appended` and `omitted_record_count` are the original's.
 inline bool is_copy_version(const FileVersion& version) { return version.status_hash == 0; }
+// Such a version stands for an original in another row order, which was stored in parts or by a forgotten ingest.
+inline bool is_unverified_version(const FileVersion& version) {
+  return version.omitted_record_count == version.record_count;
+}
 // Compares the paths and the inodes.
 bool have_same_origin(const FileVersion& left, const FileVersion& right);
-// Returns whether `later` may have grown from `earlier`, by the counts and the sampled records.
+// Returns the checksum of the version from which the file of `version` has grown, or 0 if there is none or it is
+// unknown. It is the first of `scattered_checksums`. Below feature version 7, the second is `inode_hash`.
+inline uint64_t get_continued_checksum(const FileVersion& version) {
+  return version.scattered_checksums.empty() ? 0 : version.scattered_checksums.front();
+}
+inline bool is_grown_version(const FileVersion& version) {
+  return version.is_appended || get_continued_checksum(version) != 0;
+}
+// Returns whether `later` may have grown from `earlier`. Without that checksum, the counts and samples decide.
 bool may_continue_version(const FileVersion& later, const FileVersion& earlier);
 // Is also true if earlier ingests than the undone one have stored some.
 bool may_have_live_records(const RegistryMatch* match);
@@ -52,7 +64,8 @@ class RegistryUpdate {
   const FileVersion* find_latest_version(const TrackedFile& file) const;
   void set_latest_version(const TrackedFile& file, FileVersion version);
   void append_to_history(FileVersion version);
-  void add_identity_entries(const TrackedFile& file);
+  void add_identity_entries(const TrackedFile& file, bool is_appended);
+  FileVersion make_substitute_version(const TrackedFile& copy, const std::string& ingest_id, bool is_original_whole);
   void add_path_entry(const TrackedFile& file, FileVersion version);
 
   const RegistryView& registry_;
@@ -61,6 +74,7 @@ class RegistryUpdate {
   std::map<uint64_t, size_t> latest_indexes_;  // In `entries_`.
   std::map<uint64_t, uint64_t> history_sizes_;
   std::map<uint64_t, uint64_t> copy_counts_;
+  std::set<std::pair<uint64_t, uint64_t>> substitutes_;  // The checksums of the first record and of all.
 };
 
 // Any ingest that stores records of `file`, or another version from its path, changes one of these keys.

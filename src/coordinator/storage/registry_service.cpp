@@ -1,5 +1,7 @@
 #include "coordinator/storage/registry_service.h"
 
+#include <ranges>
+
 #include "base/memory_cap.h"
 #include "coordinator/storage/ingest_rules.h"
 
@@ -16,6 +18,33 @@ uint64_t find_undo_limit(IngestLookup& lookup, const std::string& ingest_id) {
   return std::get<RegistryValue>(undo->content).version ? undo->change_index : UINT64_MAX;
 }
 
+// The ingests that have had one ID.
+class IngestSuccession {
+ public:
+  IngestSuccession(IngestLookup& lookup, const std::string& ingest_id)
+      : undo_limit_(ingest_id == kUndoneIngestId ? UINT64_MAX : find_undo_limit(lookup, ingest_id)) {
+    const std::optional<IndexValue> reuse = lookup.find_registry_entry(make_reuse_key(ingest_id));
+    if (!reuse) return;
+    reuses_ = std::get<RegistryValue>(reuse->content).version.value_or(FileVersion()).scattered_checksums;
+    // The client knew only the position at which it read the registry.
+    if (reuses_.size() >= 2) reuses_[reuses_.size() - 2] = reuse->change_index - 1;
+  }
+
+  // Returns whether the ingest of `version`, which the change `change_index` wrote, is undone. See kUndoneIngestId.
+  bool resolve_ingest(FileVersion& version, uint64_t change_index) const {
+    for (const auto words : reuses_ | std::views::chunk(2)) {
+      if (change_index > words.front()) continue;
+      version.ingest_id = words.back() != 0 ? kUndoneIngestId : "";
+      return words.back() != 0;
+    }
+    return change_index < undo_limit_;
+  }
+
+ private:
+  uint64_t undo_limit_;
+  std::vector<uint64_t> reuses_;  // See make_reuse_key.
+};
+
 }  // namespace
 
 ReadRegistryRequest::Response RegistryService::read_entries(const ReadRegistryRequest& request) {
@@ -30,7 +59,7 @@ ReadRegistryRequest::Response RegistryService::read_entries(const ReadRegistryRe
   IngestLookup lookup(index_, lock, request.dataset);
   lookup.expect_lookups(request.keys, request.digests);
   uint64_t last_change_index = 0;
-  std::map<std::string, uint64_t> undo_limits;  // By ingest ID.
+  std::map<std::string, IngestSuccession> successions;  // By ingest ID.
   for (const RegistryKey& key : request.keys) {
     const std::optional<IndexValue> value = lookup.find_registry_entry(key);
     if (!value) continue;
@@ -38,9 +67,8 @@ ReadRegistryRequest::Response RegistryService::read_entries(const ReadRegistryRe
     RegistryMatch& match = response.matches[key] = {.version = std::get<RegistryValue>(value->content).version};
     if (!match.version || match.version->ingest_id.empty()) continue;
     const std::string& ingest_id = match.version->ingest_id;
-    const auto [undo_limit, is_new] = undo_limits.try_emplace(ingest_id);
-    if (is_new) undo_limit->second = find_undo_limit(lookup, ingest_id);
-    match.is_undone = value->change_index < undo_limit->second;
+    const IngestSuccession& succession = successions.try_emplace(ingest_id, lookup, ingest_id).first->second;
+    match.is_undone = succession.resolve_ingest(*match.version, value->change_index);
   }
   for (uint32_t index = 0; index < request.digests.size(); ++index) {
     const std::optional<IndexValue> value = lookup.find_file(request.digests[index]);
