@@ -7,7 +7,7 @@
 
 **Cause.** `check_reloaded_copies` counted the undone and retracted versions as stored.
 
-**Fix.** It counts the live ones, by `list_version_states`, so the second copy is refused. The same count decides whether the dataset has a removed file
+**Fix.** It counts the live ones, by `StoredCounts`, so the second copy is refused. The same count decides whether the dataset has a removed file
 whose last ingest was undone.
 
 **Cost.** A lookup of the histories of those files.

@@ -12,7 +12,7 @@ original.
 longer start with their stored bytes. A test for an unchanged file, as first proposed, would also supersede an original that has
 grown at its own path.
 
-**Cost.** Without inodes, a rename cannot be told from a copy. If a copy grows, and its original then both grows and is renamed
-before the next ingest, the original is stored in full.
+**Cost.** Without inodes, a rename cannot be told from a copy. Since [a later fix](renamed-log-repeats-before-finalize.md), that concerns only
+the versions that 0.4.0 stored.
 
 **Test.** `ingest_before_finalize: a_new_log_starts_with_a_renamed_early_version_before_finalize`.

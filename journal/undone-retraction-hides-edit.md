@@ -6,7 +6,7 @@
 
 **Cause.** `count_retractions` included undone retractions, so the first ingest counted as cancelled.
 
-**Fix.** It counts the [events](undone-second-ingest-loses-rows.md) that were not undone. If the last version of a path was removed, `find_live_version` reads
+**Fix.** Only the [events](undone-second-ingest-loses-rows.md) that were not undone count. If the last version of a path was removed, `find_live_version` reads
 that version's own history, and not that of the file's present first record. So an edit of the first row is noticed too, as is a live, shorter version.
 
 **Cost.** A few lookups for a changed file whose last version was removed.

@@ -8,11 +8,15 @@
 **Cause.** The registry had one entry for the retractions of some records. A later retraction overwrote it, and an ingest of those records erased it, so
 the undo of either could not bring the earlier state back.
 
-**Fix.** Each retraction, and each ingest that follows one, is an event in a numbered list, and the undone events are ignored. `list_version_states` is the
-one function that decides from them which versions are live: a retraction cancels one version, and those whose records it omitted. It replaces the
-counting in `describe_stored_prefix` and `find_live_duplicate`. The retraction of a version that was stored in full no longer cancels a shorter one.
+**Fix.** Each retraction, and each ingest that follows one, is an event in a numbered list. `StoredCounts` is the one place that decides what the dataset
+has: for each range of a file's first records, its ingests minus its retractions, without the undone ones. It replaces the rules in
+`describe_stored_prefix` and `find_live_duplicate`.
+
+**Failed attempt.** Letting each retraction cancel one version and its ancestors depended on the order of the undos. The model test found three losses in
+48 histories, such as the undo of a part after a retraction and a repetition.
 
 **Cost.** Up to three entries when records are retracted or stored again after a retraction, and two more lookups for such a file. The entry that
 0.4.0 reads keeps its meaning. A retraction that an earlier client has erased stays lost.
 
-**Test.** `test_stores_retractions_and_undos_of_one_file_are_counted` in `tests/test_ingest_version_history.py`.
+**Tests.** `test_stores_retractions_and_undos_of_one_file_are_counted` and `test_the_undo_of_a_part_is_noticed_after_a_retraction_and_a_repetition` in
+`tests/test_ingest_version_history.py`, and `tests/test_ingest_spool_model.py`.

@@ -139,3 +139,14 @@ def test_the_next_version_of_a_retracted_file_of_an_earlier_release_is_stored_in
     cluster.run_command("ingest", "links", path, "--retract")
     pq.write_table(pa.concat_tables([table, table.slice(3, 2)]), path)
     assert cluster.run_json("ingest", "links", path)["record_count"] == len(table) + 2
+
+
+@pytest.mark.parametrize("upgraded_cluster", ["0.3.1"], indirect=True)
+def test_a_file_of_an_earlier_release_grows_twice_after_finalize(upgraded_cluster):
+    upgraded_cluster.wait_until_healthy()
+    upgraded_cluster.run_command("cluster", "finalize")
+    path = upgraded_cluster.directory / "links-0.parquet"
+    table = pq.read_table(path)
+    for added_count in (1, 2):
+        pq.write_table(pa.concat_tables([table, table.slice(3, added_count)]), path)
+        assert upgraded_cluster.run_json("ingest", "links", path, "--skip-stored")["record_count"] == 1

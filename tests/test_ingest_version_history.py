@@ -353,3 +353,39 @@ def test_a_log_grows_after_a_similar_log_returned_with_another_inode(spool):
     rename_file(spool, "_b.csv", "b.csv")
     store_file(spool, "b.csv", [0, 1, 2, 9, 10])
     assert spool.read_values() == [0, 0, 1, 1, 2, 2, 3, 4, 9, 10]
+
+
+def test_a_file_grows_whose_records_were_retracted_from_another_before(spool):
+    store_file(spool, "other.csv", [9, 1, 2])
+    retract_files(spool, {"x": [1, 2]})
+    store_file(spool, "log.csv", [1, 2])
+    store_file(spool, "log.csv", [1, 2, 3])
+    assert read_net_values(spool) == [1, 2, 3, 9]
+
+
+def test_a_file_grows_after_its_retracted_records_were_stored_again_in_another_order(spool):
+    store_file(spool, "log.csv", [1, 2])
+    retract_files(spool, {"x": [1, 2]})
+    spool.cluster.run_command("ingest", spool.dataset, spool.write_file("_again.csv", [2, 1]), "--batch-id", "again")
+    store_file(spool, "log.csv", [1, 2, 3])
+    assert read_net_values(spool) == [1, 2, 3]
+
+
+def test_a_file_grows_after_a_grown_retraction_and_its_repetition(spool):
+    for values in ([1, 2], [1, 2, 3]):
+        store_file(spool, "log.csv", values)
+    for values in ([1, 2], [1, 2, 3]):
+        retract_files(spool, {"x": values}, "--skip-stored")
+    spool.write_file("log.csv", [1, 2, 3, 4])
+    spool.run_ingest()
+    store_file(spool, "log.csv", [1, 2, 3, 4, 5])
+    assert read_net_values(spool) == [1, 2, 3, 4, 5]
+
+
+def test_the_undo_of_a_part_is_noticed_after_a_retraction_and_a_repetition(spool):
+    store_file(spool, "log.csv", [1])
+    store_file(spool, "log.csv", [1, 2], "--batch-id", "part")
+    retract_files(spool, {"x": [1, 2]})
+    spool.run_ingest("--batch-id", "again")
+    undo_batch(spool, "part")
+    assert "its records 2 to 2 were undone" in try_store_file(spool, "log.csv", [1, 2, 3])[1]

@@ -109,27 +109,26 @@ void fetch_events(std::set<RecordDigest> digests, RegistryView& registry) {
   registry.fetch_entries(keys);
 }
 
-// What the events of a digest say, except those that were undone.
-struct RetractionState {
-  std::vector<const FileVersion*> retractions;  // The oldest first.
-  bool is_retracted = false;                    // The last event is a retraction.
-  size_t recorded_count = 0;                    // Of the retractions, including the undone ones.
-};
-
-RetractionState read_retraction_state(RecordDigest digest, const RegistryView& registry) {
-  RetractionState state;
+// Returns the events of `digest`, the oldest first.
+std::vector<const RegistryMatch*> list_events(RecordDigest digest, const RegistryView& registry) {
+  std::vector<const RegistryMatch*> events;
   const uint64_t event_count = registry.get_counter(make_event_count_key(digest));
   for (uint64_t index = 0; index <= event_count; ++index) {
     const RegistryMatch* event =
         registry.find_entry(index < event_count ? make_event_key(digest, index) : make_retraction_key(digest));
-    if (event == nullptr || !event->version) continue;
-    const bool is_retraction = event->version->record_count > 0;
-    state.recorded_count += is_retraction ? 1 : 0;
-    if (event->is_undone) continue;
-    state.is_retracted = is_retraction;
-    if (is_retraction) state.retractions.push_back(&*event->version);
+    if (event != nullptr && event->version) events.push_back(event);
   }
-  return state;
+  return events;
+}
+
+bool is_retraction_event(const RegistryMatch* event) { return event->version.value().record_count > 0; }
+
+// Returns the last event of `digest` that was not undone, if that is a retraction.
+const FileVersion* find_last_retraction(RecordDigest digest, const RegistryView& registry) {
+  for (const RegistryMatch* event : list_events(digest, registry) | std::views::reverse) {
+    if (!event->is_undone) return is_retraction_event(event) ? &event->version.value() : nullptr;
+  }
+  return nullptr;
 }
 
 // Collects the events of one ingest.
@@ -201,11 +200,10 @@ std::vector<FileVersion> fetch_later_retractions(const FileVersion& version, con
   fetch_events(digests, registry);
   std::map<uint64_t, FileVersion> retractions;  // By checksum, since each has one entry per schema.
   for (const RecordDigest digest : digests) {
-    const RetractionState state = read_retraction_state(digest, registry);
-    if (!state.is_retracted) continue;
-    const FileVersion& retraction = *state.retractions.back();
-    if (retraction.retraction_count >= version.retraction_count && !retraction.scattered_checksums.empty())
-      retractions.emplace(retraction.checksum, retraction);
+    const FileVersion* retraction = find_last_retraction(digest, registry);
+    if (retraction != nullptr && retraction->retraction_count >= version.retraction_count &&
+        !retraction->scattered_checksums.empty())
+      retractions.emplace(retraction->checksum, *retraction);
   }
   return {std::from_range, retractions | std::views::values};
 }
@@ -217,37 +215,64 @@ void fetch_retractions(std::span<const FileVersion> versions, RegistryView& regi
   fetch_events(std::move(digests), registry);
 }
 
-std::vector<const FileVersion*> list_last_retractions(const FileVersion& version, const RegistryView& registry) {
-  std::vector<const FileVersion*> retractions;
-  for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(version, registry)) {
-    std::vector<const FileVersion*> parts;
-    for (const RecordDigest digest : digests) {
-      const RetractionState state = read_retraction_state(digest, registry);
-      if (state.is_retracted) parts.push_back(state.retractions.back());
-    }
-    if (parts.size() == digests.size()) retractions.append_range(parts);
-  }
-  return retractions;
-}
-
 std::vector<std::string> list_retraction_ids(const FileVersion& version, const RegistryView& registry) {
-  return {std::from_range, list_last_retractions(version, registry) | std::views::transform(&FileVersion::ingest_id)};
+  std::vector<std::string> ingest_ids;
+  for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(version, registry)) {
+    std::vector<std::string> part_ids;
+    for (const RecordDigest digest : digests) {
+      if (const FileVersion* retraction = find_last_retraction(digest, registry))
+        part_ids.push_back(retraction->ingest_id);
+    }
+    if (part_ids.size() == digests.size()) ingest_ids.append_range(part_ids);
+  }
+  return ingest_ids;
 }
 
-size_t count_retractions(const FileVersion& version, const RegistryView& registry) {
-  const std::vector<RecordDigest> log = read_log(make_log_key(version.added_column_count), registry);
-  size_t total_count = 0;
-  for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(version, registry)) {
-    size_t count = SIZE_MAX;
-    for (const RecordDigest digest : digests) {
-      const RetractionState state = read_retraction_state(digest, registry);
-      // A client that keeps no list of events overwrites a retraction, which then remains only in the log.
-      const size_t logged_count = std::max<size_t>(std::ranges::count(log, digest), state.recorded_count);
-      count = std::min(count, (state.retractions.size() + logged_count - state.recorded_count) / digests.count(digest));
+VersionEvents RetractionAttributor::attribute_events(const FileVersion& version) {
+  VersionEvents attributed;
+  const auto list_later_events = [&](RecordDigest digest) {
+    std::vector<const RegistryMatch*> events;
+    for (const RegistryMatch* event : list_events(digest, registry_)) {
+      if (!is_retraction_event(event) && !first_ingest_id_.empty() && event->version->ingest_id == first_ingest_id_)
+        events.clear();
+      if (!event->is_undone) events.push_back(event);
     }
-    total_count += count;
+    return events;
+  };
+  const auto get_identity = [](const FileVersion& retraction) {
+    return std::tuple(retraction.checksum, retraction.ingest_id, retraction.retraction_count);
+  };
+  const auto attribute_set = [&](const std::multiset<RecordDigest>& digests) {
+    auto identities = identities_;
+    for (const RecordDigest digest : digests) {
+      const std::vector<const RegistryMatch*> events = list_later_events(digest);
+      const auto event = std::ranges::find_if(events, [&](const RegistryMatch* event) {
+        return is_retraction_event(event) && !identities.contains(get_identity(event->version.value()));
+      });
+      if (event == events.end()) return false;
+      identities.insert(get_identity((*event)->version.value()));
+      if (digests.size() == 1 && (*event)->version->is_appended) ++attributed.appended_count;
+    }
+    identities_ = std::move(identities);
+    return true;
+  };
+  for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(version, registry_)) {
+    while (attribute_set(digests)) ++attributed.retraction_count;
   }
-  return total_count;
+  const RecordDigest digest{version.record_count, version.checksum};
+  for (const RegistryMatch* event : list_later_events(digest)) {
+    if (!is_retraction_event(event)) attributed.ingest_ids.push_back(event->version.value().ingest_id);
+  }
+  // A client that keeps no list of events overwrites a retraction, which then remains only in the log.
+  const auto logged_count = std::ranges::count(read_log(make_log_key(version.added_column_count), registry_), digest);
+  const auto recorded_count = std::ranges::count_if(list_events(digest, registry_), is_retraction_event);
+  attributed.retraction_count += std::max<int64_t>(logged_count - recorded_count, 0);
+  attributed.was_retracted = recorded_count > 0;
+  return attributed;
+}
+
+bool RetractionAttributor::is_attributed(const FileVersion& retraction) const {
+  return identities_.contains({retraction.checksum, retraction.ingest_id, retraction.retraction_count});
 }
 
 bool cancels_successor(const TrackedFile& file, const RegistryView& registry) {
@@ -298,21 +323,24 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
   EventWriter events(registry, entries);
   uint64_t retraction_count = count_retraction_files(registry);
   const auto has_retraction = [&](RecordDigest digest) {
-    return !read_retraction_state(digest, registry).retractions.empty();
+    return std::ranges::any_of(list_events(digest, registry), is_retraction_event);
   };
   for (const TrackedFile& file : files) {
     for (uint32_t count = 0; count <= file.records.added_column_count; ++count) {
       const FileRecords& records = file.get_records(count);
+      std::set<RecordDigest> stored_digests;
       for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(records.make_version(), registry)) {
-        if (!std::ranges::all_of(digests, has_retraction)) continue;
-        for (const RecordDigest digest : digests) events.add_event(digest, {.ingest_id = ingest_id});
+        if (std::ranges::all_of(digests, has_retraction)) stored_digests.insert_range(digests);
       }
+      if (!stored_digests.empty()) stored_digests.insert({records.count, records.checksum});
+      for (const RecordDigest digest : stored_digests) events.add_event(digest, {.ingest_id = ingest_id});
       const auto digest = find_cancelled_digest(records);
       if (!digest) continue;
       events.add_event(*digest, {.added_column_count = file.records.added_column_count,
                                  .record_count = digest->count,
                                  .checksum = file.records.negated_checksum,
                                  .ingest_id = ingest_id,
+                                 .is_appended = file.stored_record_count > 0,
                                  .scattered_checksums = file.cancelled_checksums,
                                  .omitted_record_count = file.stored_record_count,
                                  .retraction_count = retraction_count});

@@ -12,17 +12,37 @@ std::vector<RegistryKey> list_retraction_keys(const FileRecords& records);
 RegistryKey make_retraction_count_key();
 uint64_t count_retraction_files(const RegistryView& registry);
 
-// Fetches what the next four functions need to know about `versions`.
+// Fetches what the next three declarations need to know about `versions`.
 void fetch_retractions(std::span<const FileVersion> versions, RegistryView& registry);
-// Returns the files that have cancelled exactly the records of `version`, unless those were stored since.
-std::vector<const FileVersion*> list_last_retractions(const FileVersion& version, const RegistryView& registry);
-// Returns the IDs of their ingests.
+// Returns the IDs of the ingests that have cancelled exactly the records of `version`, which were not stored since.
 std::vector<std::string> list_retraction_ids(const FileVersion& version, const RegistryView& registry);
 inline bool is_retracted(const FileVersion& version, const RegistryView& registry) {
-  return !list_last_retractions(version, registry).empty();
+  return !list_retraction_ids(version, registry).empty();
 }
-// Returns how often exactly the records of `version` were retracted, without the undone retractions.
-size_t count_retractions(const FileVersion& version, const RegistryView& registry);
+
+// What has changed exactly the records of one version, and was not undone.
+struct VersionEvents {
+  int64_t retraction_count = 0;
+  int64_t appended_count = 0;  // Of those retractions. Their files had grown, and earlier ingests stored their starts.
+  std::vector<std::string> ingest_ids;  // These stored the records after a retraction, in any order.
+  bool was_retracted = false;           // By one file, even if that was undone.
+};
+
+// Attributes each file of retractions to at most one version.
+class RetractionAttributor {
+ public:
+  // Ignores the retractions of records that `first_ingest_id` stored only afterwards.
+  RetractionAttributor(const RegistryView& registry, std::string first_ingest_id)
+      : registry_(registry), first_ingest_id_(std::move(first_ingest_id)) {}
+
+  VersionEvents attribute_events(const FileVersion& version);
+  bool is_attributed(const FileVersion& retraction) const;
+
+ private:
+  const RegistryView& registry_;
+  std::string first_ingest_id_;
+  std::set<std::tuple<uint64_t, std::string, uint64_t>> identities_;  // These do not depend on the schema.
+};
 
 // Returns the live files of retractions that followed `version` and have its schema or a later one of `file`. The
 // `scattered_checksums` of each are those of some records that it cancels.

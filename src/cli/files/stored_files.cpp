@@ -72,26 +72,22 @@ void check_first_rows_are_new(std::span<const TrackedFile* const> files, Registr
   }
 }
 
-// The last `version` from the path of `file` was undone or retracted. Returns the longest live one from that path which
-// has all or the first records of `version`.
+// The last `version` from the path of `file` was undone or retracted. Returns the shortest one from that path with all
+// its records that the dataset still has.
 std::optional<FileVersion> find_live_version(const TrackedFile& file, const FileVersion& version,
                                              RegistryView& registry) {
   fetch_histories({&version, 1}, file, registry);
-  const std::vector<RegistryMatch> history = list_related_versions(version, file, registry);
-  const std::vector<VersionState> states = list_version_states(history, registry);
-  FileVersion unsampled_version = version;
-  unsampled_version.scattered_checksums.clear();
-  std::optional<FileVersion> live_version;
-  for (const auto& [match, state] : std::views::zip(history, states)) {
-    const FileVersion& stored = match.version.value();
-    if (state == VersionState::kLive && stored.path == file.input.canonical_path &&
-        (stored.checksum == version.checksum || may_continue_version(unsampled_version, stored)) &&
-        (!live_version || live_version->record_count <= stored.record_count))
-      live_version = stored;
+  std::vector<RegistryMatch> history = list_related_versions(version, file, registry);
+  std::erase_if(history, [&](const RegistryMatch& match) {
+    return match.version.value().checksum == version.checksum && match.version->path != file.input.canonical_path;
+  });
+  const uint64_t live_end = count_version_records(version, history, registry).get_live_end();
+  for (auto& [stored, is_undone] : history | std::views::reverse) {
+    if (is_undone || stored.value().record_count != live_end || stored->path != file.input.canonical_path) continue;
+    stored->scattered_checksums = version.scattered_checksums;  // Only the path's version has these.
+    return stored;
   }
-  // Only the path's version has these.
-  if (live_version) live_version->scattered_checksums = version.scattered_checksums;
-  return live_version;
+  return std::nullopt;
 }
 
 // Returns the first records of `file` that one of `predecessors`, or an ingest from before the registry, has stored.

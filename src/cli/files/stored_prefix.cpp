@@ -40,13 +40,11 @@ bool may_continue_stored_file(const TrackedFile& file, std::span<const RegistryM
 }
 
 // Returns whether the files of retractions that cancel some first records of `file` have enough to cancel all of them.
-// Those with `attributed_checksums` have cancelled other versions.
+// It omits those that `counts` has.
 bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version, uint64_t record_count,
-                      const std::set<uint64_t>& attributed_checksums, RegistryView& registry,
-                      const InputOptions& options) {
+                      const StoredCounts& counts, RegistryView& registry, const InputOptions& options) {
   std::vector<FileVersion> retractions = fetch_later_retractions(first_version, file, registry);
-  std::erase_if(retractions,
-                [&](const FileVersion& version) { return attributed_checksums.contains(version.checksum); });
+  std::erase_if(retractions, [&](const FileVersion& version) { return counts.has_retraction(version); });
   const auto has_enough_records = [&] {
     uint64_t count = 0;
     for (const FileVersion& version : retractions) count += version.record_count - version.omitted_record_count;
@@ -77,57 +75,35 @@ bool StoredPrefix::is_removed() const {
 StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
                                     std::span<const RegistryMatch> matches, RegistryView& registry,
                                     const InputOptions& options) {
-  StoredPrefix prefix{.version = matches.front().version.value()};
-  const FileVersion* removed_version = nullptr;  // The longest since the file was last stored in full.
-  std::vector<const FileVersion*> live_versions;
   const std::set<uint64_t> matched_checksums(std::from_range, matches | std::views::transform([](const auto& match) {
                                                                 return match.version.value().checksum;
                                                               }));
-  const std::vector<VersionState> states = list_version_states(predecessors, registry, matched_checksums);
-  std::set<uint64_t> attributed_checksums;
+  const StoredCounts counts(predecessors, matched_checksums, registry);
+  const uint64_t live_end = counts.get_live_end();
+  StoredPrefix prefix;
+  const FileVersion* first_version = &matches.front().version.value();  // The last live one that was stored in full.
   bool is_unverified = false;
-  for (const auto& [match, state] : std::views::zip(predecessors, states)) {
-    const FileVersion& version = match.version.value();
-    if (state == VersionState::kRetracted)
-      attributed_checksums.insert_range(list_last_retractions(version, registry) |
-                                        std::views::transform(&FileVersion::checksum));
-    if (state == VersionState::kCopy || !matched_checksums.contains(version.checksum)) continue;
-    // The parts of an original in another row order are not ranges of `file`.
-    is_unverified |= is_unverified_version(version) || (version.is_appended && !may_start_with(file, version));
-    if (state == VersionState::kLive) {
-      if (!version.is_appended) removed_version = nullptr, prefix.is_removal_exact = true, prefix.is_retracted = false;
-      live_versions.push_back(&version);
-      continue;
+  for (const auto& [version, is_undone] : predecessors) {
+    if (is_copy_version(version.value()) || !matched_checksums.contains(version->checksum)) continue;
+    // It ends the effect of earlier removals of later records.
+    if (!is_undone && !version->is_appended && counts.get_min_count(version->record_count) > 0) {
+      first_version = &*version;
+      if (version->record_count >= live_end) prefix = {}, is_unverified = false;
     }
-    if (removed_version == nullptr || version.record_count >= removed_version->record_count) removed_version = &version;
-    prefix.is_retracted |= state == VersionState::kRetracted;
-    prefix.is_removal_exact &=
-        state == VersionState::kRetracted || !version.is_appended || version.omitted_record_count > 0;
-  }
-  prefix.version = removed_version != nullptr ? *removed_version
-                   : live_versions.empty()    ? prefix.version
-                                              : *live_versions.front();
-  const FileVersion* first_version = nullptr;  // The last one that was stored in full.
-  for (const FileVersion* version : live_versions) {
-    if (first_version == nullptr || !version->is_appended) first_version = version;
     if (version->record_count >= prefix.version.record_count) prefix.version = *version;
+    prefix.is_retracted |= !is_undone;
+    prefix.is_removal_exact &= !is_undone || !version->is_appended || version->omitted_record_count > 0;
+    // The parts of an original in another row order are not ranges of `file`.
+    is_unverified |= is_unverified_version(*version) || (version->is_appended && !may_start_with(file, *version));
   }
-  std::ranges::sort(live_versions, {}, &FileVersion::omitted_record_count);
-  uint64_t end_index = 0;
-  for (const FileVersion* version : live_versions) {
-    if (version->omitted_record_count > end_index)
-      prefix.removed_ranges.emplace_back(end_index, version->omitted_record_count);
-    end_index = std::max(end_index, version->record_count);
-  }
-  if (end_index < prefix.version.record_count)
-    prefix.removed_ranges.emplace_back(end_index, prefix.version.record_count);
+  if (prefix.version.record_count == 0) prefix.version = *first_version;
+  const uint64_t record_count = prefix.version.record_count;
+  prefix.removed_ranges = counts.list_removed_ranges(record_count);
   if (prefix.removed_ranges.empty() &&
-      may_be_retracted(file, *first_version, end_index, attributed_checksums, registry, options)) {
-    prefix.removed_ranges.emplace_back(0, end_index);
+      may_be_retracted(file, *first_version, record_count, counts, registry, options)) {
+    prefix.removed_ranges.emplace_back(0, record_count);
     prefix.is_removal_exact = false;
-    prefix.is_retracted = true;
   }
-  is_unverified &= !prefix.removed_ranges.empty();
   prefix.is_removal_exact &= !is_unverified;
   prefix.may_be_of_other_file = is_unverified || !may_continue_stored_file(file, matches, registry);
   return prefix;

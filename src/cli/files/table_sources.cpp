@@ -9,13 +9,9 @@ namespace tercet {
 namespace {
 
 // Returns how often the dataset has the records of `version`, whose history must be fetched.
-size_t count_live_duplicates(const FileVersion& version, const TrackedFile& file, const RegistryView& registry) {
+int64_t count_live_duplicates(const FileVersion& version, const TrackedFile& file, const RegistryView& registry) {
   const std::vector<RegistryMatch> history = list_related_versions(version, file, registry);
-  const std::vector<VersionState> states = list_version_states(history, registry);
-  size_t count = 0;
-  for (const auto& [match, state] : std::views::zip(history, states))
-    count += state == VersionState::kLive && match.version.value().checksum == version.checksum ? 1 : 0;
-  return count;
+  return count_version_records(version, history, registry).get_min_count(version.record_count);
 }
 
 // Returns the versions of `paths`, in the partition of `file`, whose records the dataset has, by index.
@@ -153,7 +149,7 @@ void check_reloaded_copies(std::span<const TrackedFile* const> files, RegistryVi
     if (is_new) entry->second = count_known_siblings(*file, registry);
     // The registry of release 0.4.0 can have the content key without a version.
     const size_t stored_count =
-        std::max<size_t>(count_live_duplicates(file->records.make_version(), *file, registry), 1);
+        std::max<int64_t>(count_live_duplicates(file->records.make_version(), *file, registry), 1);
     if (++entry->second[file->records.checksum] > stored_count) refuse_moved_rows(*file);
   }
 }
