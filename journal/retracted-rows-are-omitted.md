@@ -10,8 +10,7 @@ had retracted it, or after `add-column`.
 **Fix.** Every ingest applies rule 3 of `docs/ingest.md`. A log of the last 256 files of retractions attributes any
 consecutive run of them by its additive checksum, under each schema. Other retractions are attributed by 128 sampled
 records: if those that touch a file are large enough to cancel it, it is refused. Refusing after every unattributed
-retraction was rejected, since it stops ordinary logs. So a retraction that is hundreds of times larger than a file it
-cancels can still be missed.
+retraction was rejected, since it stops ordinary logs. So a [much larger retraction](large-retraction-is-missed.md) can still be missed.
 
 **Cost.** About 1 KiB in the registry per file of retractions. Their commits exclude each other.
 

@@ -51,11 +51,23 @@ RegistryKey make_successor_key(RecordDigest digest) {
   return hash_key_text(format_text("successor {} {}", digest.count, digest.checksum));
 }
 
+// Exists if the file of retractions with `checksum` cancels the first record of a stored file.
+RegistryKey make_cancelled_start_key(uint64_t checksum, uint64_t first_checksum) {
+  return hash_key_text(format_text("retraction start {} {}", checksum, first_checksum));
+}
+
 uint64_t hash_retraction_id(const std::string& ingest_id) { return hash_bytes(view_bytes(ingest_id)); }
 
 std::optional<RecordDigest> find_cancelled_digest(const FileRecords& records) {
   if (!records.may_cancel_file()) return std::nullopt;
   return RecordDigest{records.count, records.negated_checksum};
+}
+
+// Returns whether `records` cancel exactly those of a stored file.
+bool has_original_file(const FileRecords& records, RegistryView& registry) {
+  const RegistryKey key = make_content_key(records.count, records.negated_checksum);
+  registry.fetch_entries({&key, 1});
+  return registry.find_entry(key) != nullptr;
 }
 
 std::vector<RecordDigest> read_log(const RegistryKey& key, const RegistryView& registry) {
@@ -208,6 +220,43 @@ std::vector<FileVersion> fetch_later_retractions(const FileVersion& version, con
   return {std::from_range, retractions | std::views::values};
 }
 
+void find_cancelled_starts(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options) {
+  uint64_t remaining_count = 1 << 18;  // Of lookups.
+  for (TrackedFile& file : files) {
+    if (!file.is_retraction() || !file.status || file.records.count <= file.cancelled_checksums.size()) continue;
+    std::vector<TrackedFile> views = file.list_earlier_views();
+    views.push_back(file);
+    std::erase_if(views, [](const TrackedFile& view) { return !view.records.may_cancel_file(); });
+    const uint64_t lookup_count = file.records.count * views.size();
+    if (lookup_count > remaining_count ||
+        std::ranges::any_of(views, [&](const TrackedFile& view) { return has_original_file(view.records, registry); }))
+      continue;
+    remaining_count -= lookup_count;
+    if (file.cancelled_first_checksums) continue;  // A repeated commit must not outlast its guard again.
+    std::set<uint64_t>& first_checksums = file.cancelled_first_checksums.emplace();
+    for (const TrackedFile& view : views) {
+      const std::vector<uint64_t> checksums = list_negated_checksums(view, options);
+      registry.fetch_entries(std::vector(std::from_range, checksums | std::views::transform(make_first_record_key)));
+      for (const uint64_t checksum : checksums) {
+        if (registry.find_entry(make_first_record_key(checksum))) first_checksums.insert(checksum);
+      }
+    }
+  }
+}
+
+std::set<uint64_t> select_retractions_of_start(std::span<const FileVersion> retractions, const TrackedFile& file,
+                                               RegistryView& registry) {
+  std::map<RegistryKey, uint64_t> checksums;
+  for (const FileVersion& retraction : retractions) {
+    for (size_t count = 0; count <= retraction.added_column_count; ++count)
+      checksums[make_cancelled_start_key(retraction.checksum, file.get_records(count).first_checksum)] =
+          retraction.checksum;
+  }
+  registry.fetch_entries(std::vector(std::from_range, checksums | std::views::keys));
+  std::erase_if(checksums, [&](const auto& entry) { return registry.find_entry(entry.first) == nullptr; });
+  return {std::from_range, checksums | std::views::values};
+}
+
 void fetch_retractions(std::span<const FileVersion> versions, RegistryView& registry) {
   std::set<RecordDigest> digests;
   for (const FileVersion& version : versions)
@@ -291,15 +340,10 @@ bool cancels_successor(const TrackedFile& file, const RegistryView& registry) {
 }
 
 void check_retractions_match_schema(std::span<const TrackedFile> files, RegistryView& registry, const Schema& schema) {
-  const auto has_original = [&](const FileRecords& records) {
-    const RegistryKey key = make_content_key(records.count, records.negated_checksum);
-    registry.fetch_entries({&key, 1});
-    return registry.find_entry(key) != nullptr;
-  };
   for (const TrackedFile& file : files) {
     if (file.earlier_records.empty() || !file.earlier_records.front().omits_values) continue;
     for (size_t count = file.records.added_column_count + 1; count-- > 0;) {
-      if (!has_original(file.get_records(count))) continue;
+      if (!has_original_file(file.get_records(count), registry)) continue;
       if (!file.get_records(count).omits_values) break;
       std::string options;
       for (size_t index = count; index < file.records.added_column_count; ++index) {
@@ -347,6 +391,8 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
       if (!logs.contains(count)) logs[count] = read_log(make_log_key(count), registry);
       logs[count].push_back(*digest);
     }
+    for (const uint64_t checksum : file.cancelled_first_checksums.value_or(std::set<uint64_t>()))
+      entries.push_back({.key = make_cancelled_start_key(file.records.negated_checksum, checksum)});
     retraction_count += file.records.may_cancel_file() ? 1 : 0;
     if (file.predecessor_retraction_ids.empty() || file.stored_record_count > 0) continue;
     entries.push_back(

@@ -3,6 +3,7 @@
 
 #include "cli/files/tracked_file.h"
 #include "client/registry_view.h"
+#include "formats/input/options.h"
 
 namespace tercet {
 
@@ -48,6 +49,13 @@ class RetractionAttributor {
 // `scattered_checksums` of each are those of some records that it cancels.
 std::vector<FileVersion> fetch_later_retractions(const FileVersion& version, const TrackedFile& file,
                                                  RegistryView& registry);
+
+// Returns the `checksum` of each of those `retractions` that is known to cancel the first record of `file`.
+std::set<uint64_t> select_retractions_of_start(std::span<const FileVersion> retractions, const TrackedFile& file,
+                                               RegistryView& registry);
+// Sets `cancelled_first_checksums` for --retract, since the sample of a large file misses the small files that it
+// cancels. That costs a lookup per record, so it omits the files beyond a limit.
+void find_cancelled_starts(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options);
 
 // Returns whether `file` cancels the next version of a retracted file, and so continues no earlier retraction.
 bool cancels_successor(const TrackedFile& file, const RegistryView& registry);

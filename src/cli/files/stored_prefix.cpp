@@ -57,10 +57,12 @@ bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version,
   for (auto& [count, values] : checksums)
     values = select_checksums(file.make_view(count), record_count, options,
                               [&](uint64_t checksum) { return values.contains(checksum); });
+  const std::set<uint64_t> start_checksums = select_retractions_of_start(retractions, file, registry);
   std::erase_if(retractions, [&](const FileVersion& version) {
-    return std::ranges::none_of(version.scattered_checksums, [&](uint64_t checksum) {
-      return checksums.at(version.added_column_count).contains(checksum);
-    });
+    return !start_checksums.contains(version.checksum) &&
+           std::ranges::none_of(version.scattered_checksums, [&](uint64_t checksum) {
+             return checksums.at(version.added_column_count).contains(checksum);
+           });
   });
   return has_enough_records();
 }
