@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/join.hpp>
 
+#include "cli/files/live_versions.h"
 #include "cli/files/retractions.h"
 #include "cli/files/version_history.h"
 
@@ -38,26 +39,30 @@ bool may_continue_stored_file(const TrackedFile& file, std::span<const RegistryM
   return !std::ranges::all_of(other_versions, is_accounted_for);
 }
 
-// Returns whether the files of retractions that cancel some first records of `file` have enough to cancel all of them,
-// besides `duplicate_record_count` that were stored twice.
+// Returns whether the files of retractions that cancel some first records of `file` have enough to cancel all of them.
+// It omits those that `counts` has.
 bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version, uint64_t record_count,
-                      uint64_t duplicate_record_count, RegistryView& registry, const InputOptions& options) {
+                      const StoredCounts& counts, RegistryView& registry, const InputOptions& options) {
   std::vector<FileVersion> retractions = fetch_later_retractions(first_version, file, registry);
+  std::erase_if(retractions, [&](const FileVersion& version) { return counts.has_retraction(version); });
   const auto has_enough_records = [&] {
     uint64_t count = 0;
     for (const FileVersion& version : retractions) count += version.record_count - version.omitted_record_count;
-    return count >= record_count + duplicate_record_count;
+    return count >= record_count;
   };
   if (!has_enough_records()) return false;
   std::map<uint32_t, std::set<uint64_t>> checksums;  // By added_column_count.
   for (const FileVersion& version : retractions)
     checksums[version.added_column_count].insert_range(version.scattered_checksums);
   for (auto& [count, values] : checksums)
-    values = select_present_checksums(file.make_view(count), record_count, values, options);
+    values = select_checksums(file.make_view(count), record_count, options,
+                              [&](uint64_t checksum) { return values.contains(checksum); });
+  const std::set<uint64_t> start_checksums = select_retractions_of_start(retractions, file, registry);
   std::erase_if(retractions, [&](const FileVersion& version) {
-    return std::ranges::none_of(version.scattered_checksums, [&](uint64_t checksum) {
-      return checksums.at(version.added_column_count).contains(checksum);
-    });
+    return !start_checksums.contains(version.checksum) &&
+           std::ranges::none_of(version.scattered_checksums, [&](uint64_t checksum) {
+             return checksums.at(version.added_column_count).contains(checksum);
+           });
   });
   return has_enough_records();
 }
@@ -72,78 +77,37 @@ bool StoredPrefix::is_removed() const {
 StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
                                     std::span<const RegistryMatch> matches, RegistryView& registry,
                                     const InputOptions& options) {
-  StoredPrefix prefix{.version = matches.front().version.value()};
-  const FileVersion* removed_version = nullptr;  // The longest since the file was last stored in full.
-  std::vector<const FileVersion*> live_versions;
-  const auto add_removed_version = [&](const FileVersion& version) {
-    if (removed_version == nullptr || version.record_count >= removed_version->record_count) removed_version = &version;
-  };
   const std::set<uint64_t> matched_checksums(std::from_range, matches | std::views::transform([](const auto& match) {
                                                                 return match.version.value().checksum;
                                                               }));
-  std::map<uint64_t, std::vector<const FileVersion*>> retracted_versions;  // By checksum.
-  const FileVersion* cancelled_duplicate = nullptr;  // Its records were stored more often than they were retracted.
-  const auto is_version_cancelled = [&](const FileVersion& version) {
-    if (!is_retracted(version, registry)) return false;
-    std::vector<const FileVersion*>& duplicates = retracted_versions[version.checksum];
-    duplicates.push_back(&version);
-    if (version.is_appended || !matched_checksums.contains(version.checksum)) return true;
-    const std::optional<size_t> retraction_count = count_retractions(*duplicates.front(), registry);
-    // Without a count, one of several duplicates may be live.
-    if (!retraction_count && duplicates.size() > 1) prefix.is_removal_exact = false;
-    if (!retraction_count || duplicates.size() <= *retraction_count) return true;
-    cancelled_duplicate = duplicates.front();
-    return false;
-  };
-  for (const RegistryMatch& match : predecessors) {
-    const FileVersion& version = match.version.value();
-    const bool is_matched = matched_checksums.contains(version.checksum);
-    if (is_copy_version(version)) continue;
-    if (!match.is_undone && is_version_cancelled(version)) {
-      // The retraction of a grown file also cancels its earlier versions, with which `file` may still start.
-      std::erase_if(live_versions, [&](const FileVersion* live) {
-        const bool is_cancelled = live->record_count <= version.record_count &&
-                                  (is_matched || (version.is_appended && have_same_origin(*live, version)));
-        if (is_cancelled) add_removed_version(*live);
-        prefix.is_retracted |= is_cancelled;
-        return is_cancelled;
-      });
-      if (is_matched) add_removed_version(version);
-      prefix.is_retracted |= is_matched;
-    } else if (is_matched && match.is_undone) {
-      add_removed_version(version);
-      prefix.is_removal_exact &= !version.is_appended || version.omitted_record_count > 0;
-    } else if (is_matched) {
-      if (!version.is_appended) removed_version = nullptr, prefix.is_removal_exact = true, prefix.is_retracted = false;
-      live_versions.push_back(&version);
+  const StoredCounts counts(predecessors, matched_checksums, registry);
+  const uint64_t live_end = counts.get_live_end();
+  StoredPrefix prefix;
+  const FileVersion* first_version = &matches.front().version.value();  // The last live one that was stored in full.
+  bool is_unverified = false;
+  for (const auto& [version, is_undone] : predecessors) {
+    if (is_copy_version(version.value()) || !matched_checksums.contains(version->checksum)) continue;
+    // It ends the effect of earlier removals of later records.
+    if (!is_undone && !version->is_appended && counts.get_min_count(version->record_count) > 0) {
+      first_version = &*version;
+      if (version->record_count >= live_end) prefix = {}, is_unverified = false;
     }
-  }
-  prefix.version = removed_version != nullptr ? *removed_version
-                   : live_versions.empty()    ? prefix.version
-                                              : *live_versions.front();
-  const FileVersion* first_version = nullptr;  // The last one that was stored in full.
-  for (const FileVersion* version : live_versions) {
-    if (first_version == nullptr || !version->is_appended) first_version = version;
     if (version->record_count >= prefix.version.record_count) prefix.version = *version;
+    prefix.is_retracted |= !is_undone;
+    prefix.is_removal_exact &= !is_undone || !version->is_appended || version->omitted_record_count > 0;
+    // The parts of an original in another row order are not ranges of `file`.
+    is_unverified |= is_unverified_version(*version) || (version->is_appended && !may_start_with(file, *version));
   }
-  std::ranges::sort(live_versions, {}, &FileVersion::omitted_record_count);
-  uint64_t end_index = 0;
-  for (const FileVersion* version : live_versions) {
-    if (version->omitted_record_count > end_index)
-      prefix.removed_ranges.emplace_back(end_index, version->omitted_record_count);
-    end_index = std::max(end_index, version->record_count);
-  }
-  if (end_index < prefix.version.record_count)
-    prefix.removed_ranges.emplace_back(end_index, prefix.version.record_count);
-  if (cancelled_duplicate != nullptr) first_version = cancelled_duplicate;
-  const uint64_t duplicate_record_count = cancelled_duplicate == nullptr ? 0 : cancelled_duplicate->record_count;
+  if (prefix.version.record_count == 0) prefix.version = *first_version;
+  const uint64_t record_count = prefix.version.record_count;
+  prefix.removed_ranges = counts.list_removed_ranges(record_count);
   if (prefix.removed_ranges.empty() &&
-      may_be_retracted(file, *first_version, end_index, duplicate_record_count, registry, options)) {
-    prefix.removed_ranges.emplace_back(0, end_index);
+      may_be_retracted(file, *first_version, record_count, counts, registry, options)) {
+    prefix.removed_ranges.emplace_back(0, record_count);
     prefix.is_removal_exact = false;
-    prefix.is_retracted = true;
   }
-  prefix.may_be_of_other_file = !may_continue_stored_file(file, matches, registry);
+  prefix.is_removal_exact &= !is_unverified;
+  prefix.may_be_of_other_file = is_unverified || !may_continue_stored_file(file, matches, registry);
   return prefix;
 }
 
