@@ -1,14 +1,13 @@
-# The history checker took an export's failed check for a wrong exit status
+# The history checker tolerated an export's failed check
 
-**Found by** a run of the suite under load.
+**Found by** the tester of the last fixes (a model).
 
 **Symptom.** In `independent: snapshots_are_exact_during_undo_expiry_compaction_and_faults`, a distributed `run` exited with status 1, although every job
-had succeeded. Machines with its parts were down, and the catalog was lost.
+had succeeded. Machines with its parts were down, and the catalog was lost. The checker was changed to allow `output_errors` during such an outage,
+which made it less strict.
 
-**Cause.** The checker derived the status from the jobs' states alone. [The final check of the exports](machine-lost-after-its-check.md) also decides it.
+**Cause.** The status was probably [a bug of the final check](exporter-restarts-fail-final-check.md), which needs no outage. By reading, a batch that
+`cluster recover` discards during the check could also end as a report with `output_errors`, which advised a repair that cannot start.
 
-**Fix.** The checker expects status 1 with `output_errors`, which it allows, like any other failed call, only while the catalog is lost.
-It still reads such an export back. The faults, seeds and timeouts are unchanged.
-
-**Open.** The tester of the last fixes (a model) judged the checker less strict than before. The status was probably
-[a bug of the final check](exporter-restarts-fail-final-check.md), which needs no outage. Once that is fixed, this change should be reverted.
+**Fix.** The first is fixed. In the second case, the command now fails because its batch does not exist, as it does at any other time; no test forces
+that order. The checker again derives the status from the jobs' states alone.

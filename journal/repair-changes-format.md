@@ -8,7 +8,7 @@
 **Fix.** `batch repair`, `batch wait` and `batch rerun` take each omitted option from the batch's manifests, so a deleted directory
 gets the format of the other jobs. If the manifests disagree, the command asks for the option. An explicit option still wins. The advice has all options.
 
-**Limit.** If every manifest of the batch is deleted, only the command line tells the format.
+If every manifest is deleted, [the leader has the encoding](rerun-takes-other-batch-format.md).
 
 **Cost.** One more read of each manifest.
 

@@ -9,6 +9,7 @@ a repair in Parquet. Another rerun of the batch writes Parquet, with status 0. R
 replaced. By reading, `--addresses` and `--distributed` are lost likewise.
 
 **Fix.** If no directory has a manifest of the original batch, a rerun takes the options of the manifests that its jobs' directories have.
+That [took too much](rerun-takes-other-batch-format.md), and now applies only to later manifests, before the cluster is finalized.
 
 **Cost.** One more read for each job in that case. If those manifests differ, the command asks for the option, even with `--only`.
 

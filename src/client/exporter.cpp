@@ -22,6 +22,8 @@ constexpr auto kPausePerScheduledPart = 200ns;
 constexpr Duration kReplicaRefreshInterval = 1s;
 // Within this time, the holder of a directory's lock has its leases and creates its staging directory.
 constexpr Duration kConflictTimeout = 2 * kLeaseWaitTimeout + 8s;
+// How often the check of one export is repeated because an exporter was absent.
+constexpr int kMaxReturnCount = 3;
 // Below it, a repair's manifest has the repair's own IDs, since a client of release 0.4.0 finds the repair by them.
 constexpr FeatureVersion kOriginalIdsVersion = 7;
 
@@ -114,7 +116,9 @@ class BatchExport {
   ExportProblems export_jobs(const std::string& batch_id) {
     const std::string target = get_parts_target(batch_id);
     PartExchangeResponse response;
-    for (PartExchangeRequest request;;) {
+    const OutputEncoding encoding{std::string(get_format_name(parse_output_format(options_.format))),
+                                  options_.addresses};
+    for (PartExchangeRequest request{.encoding = encoding};;) {
       if (needs_exchange(request, response)) exchange_parts(target, request, response);
       if (std::ranges::none_of(response.jobs, std::bind_front(&BatchExport::may_start_tasks, this)))
         dispatcher_.release_pool();
@@ -139,8 +143,9 @@ class BatchExport {
 
   ExportProblems check_exports(const ExportCheck& check) {
     evaluate_failpoint("export.before_loss_check");
-    PartExchangeResponse response = list_batch_parts(
-        cluster_, format_text("{}?submit_unix_ms={}", get_parts_target(check.batch_id), check.submit_unix_ms));
+    const std::string target =
+        format_text("{}?submit_unix_ms={}", get_parts_target(check.batch_id), check.submit_unix_ms);
+    PartExchangeResponse response = list_batch_parts(cluster_, target);
     is_repair_ = response.is_repair;
     problems_.verified_job_names = check.verified_job_names;
     LossCheck loss_check(dispatcher_, response.down_seconds, check.command_seconds);
@@ -159,6 +164,8 @@ class BatchExport {
       }
       response.jobs = std::move(complete_jobs);
     }
+    // Throws if the errors' cause is that the batch no longer exists, since no repair could then complete it.
+    if (!problems_.publication_errors.empty()) list_batch_parts(cluster_, target);
     return problems_;
   }
 
@@ -362,14 +369,7 @@ class BatchExport {
     try {
       const PartListing job = resolve_repaired_export(original_job);
       status = roll_forward_export(job);
-      if (status == ExportStatus::kIncomplete && loss_check != nullptr) {
-        if (loss_check->has_lost_parts(make_job_target(job))) {
-          problems_.repairable_job_names.insert(job.name);
-        } else {
-          exports_.erase(job.job_id);
-          status = roll_forward_export(job);  // A machine may have returned.
-        }
-      }
+      if (status == ExportStatus::kIncomplete && loss_check != nullptr) status = wait_for_machines(job, *loss_check);
       if (status == ExportStatus::kIncomplete) problems_.incomplete_job_names.push_back(job.name);
     } catch (const std::exception& exception) {
       record_publication_error(original_job, exception);
@@ -382,6 +382,19 @@ class BatchExport {
     problems_.repairable_job_names.erase(original_job.name);
     problems_.verified_job_names.insert(original_job.name);
     return true;
+  }
+
+  // Repeats roll_forward_export whenever the export's machines have returned. If they do not stay, a repair follows.
+  ExportStatus wait_for_machines(const PartListing& job, LossCheck& loss_check) {
+    for (int count = 0; count < kMaxReturnCount && !loss_check.has_lost_parts(make_job_target(job)); ++count) {
+      exports_.erase(job.job_id);
+      evaluate_failpoint("export.after_machines_return");
+      const uint64_t absence_count = dispatcher_.get_absence_count();
+      const ExportStatus status = roll_forward_export(job);
+      if (status != ExportStatus::kIncomplete || dispatcher_.get_absence_count() == absence_count) return status;
+    }
+    problems_.repairable_job_names.insert(job.name);
+    return ExportStatus::kIncomplete;
   }
 
   // A repair that computes a job whole publishes its rows under another export ID, which then stands for the job's.
@@ -521,11 +534,20 @@ PublishedOptions read_published_options(ClusterClient& cluster, const Json& batc
   }
   PublishedOptions options;
   for (const PartListing& job : jobs) add_manifest_options(find_job_manifest(job, output_directory), options);
-  // An earlier rerun may have replaced every export of `batch`, or none of them was published.
-  if (is_rerun && options.formats.empty()) {
-    for (const PartListing& job : jobs) add_manifest_options(read_published_manifest(job, output_directory), options);
+  if (!options.formats.empty()) return options;
+  // No export of `batch` was published, or each has been replaced or deleted.
+  for (const PartListing& job : is_rerun ? std::span(jobs) : std::span<PartListing>()) {
+    const Json manifest = read_published_manifest(job, output_directory);
+    PublishedOptions other_options;
+    add_manifest_options(manifest, other_options);
+    options.has_machine_parts |= other_options.has_machine_parts;
+    // Below EncodingRecord::kSinceVersion, only an earlier rerun's export can tell the encoding.
+    if (manifest.contains("submit_unix_ms") && manifest["submit_unix_ms"] > batch["submit_unix_ms"])
+      add_manifest_options(manifest, options);
   }
-  return options;
+  if (!batch.contains("encoding")) return options;
+  const auto encoding = parse_export_message<OutputEncoding>(batch["encoding"]);
+  return {{encoding.format}, {encoding.addresses}, options.has_machine_parts};
 }
 
 ExportProblems check_batch_exports(ClusterClient& cluster, const ExportCheck& check, const ExportOptions& options) {

@@ -25,8 +25,8 @@ struct PublishedOptions {
 };
 
 // Reads them from the manifests of the streaming `batch` in `output_directory`, and throws if a read fails.
-// Without `is_rerun`, it includes unpublished exports, which needs the token of the batch's owner. With it, other
-// batches' manifests in the jobs' directories count if `batch` has none.
+// Without `is_rerun`, it includes unpublished exports, which needs the token of the batch's owner. If `batch` has no
+// manifest there, the encoding in its report counts.
 PublishedOptions read_published_options(ClusterClient& cluster, const Json& batch, const Path& output_directory,
                                         bool is_rerun);
 

@@ -53,8 +53,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartListing, job_id, name, expor
                                                 scheduled_part_count, result, provenance, parts,
                                                 is_publication_unconfirmed, report_digest, relay_address, reuse)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartReference, job_id, index, attempt_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputEncoding, format, addresses)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeRequest, exported, unreadable, version, wait_ms, lost_days,
-                                                listing_tags)
+                                                listing_tags, encoding)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeResponse, version, epoch, is_repair, jobs, down_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PublishRequest, error, export_bytes, placement, is_pending, export_id,
                                                 result)
@@ -132,6 +133,8 @@ template Json format_export_message(const PartExchangeRequest&);
 template Json format_export_message(const PartExchangeResponse&);
 template Json format_export_message(const PublishRequest&);
 template Json format_export_message(const PreviousExports&);
+template Json format_export_message(const OutputEncoding&);
+template OutputEncoding parse_export_message(const Json&);
 template PreviousExports parse_export_message(const Json&);
 template PartListing parse_export_message(const Json&);
 template PartExchangeRequest parse_export_message(const Json&);

@@ -68,6 +68,13 @@ struct PartReference {
   uint64_t attempt_id = 0;  // Of an unreadable part; 0 for a part that was exported, and whose file is lost.
 };
 
+// The values of `--format` and `--addresses`.
+struct OutputEncoding {
+  std::string format;  // Empty if it is unknown.
+  std::string addresses;
+  bool operator==(const OutputEncoding&) const = default;
+};
+
 struct PartExchangeRequest {
   std::vector<PartReference> exported;
   std::vector<PartReference> unreadable;  // The leader computes these again.
@@ -78,6 +85,7 @@ struct PartExchangeRequest {
   // The get_listing_tag of the client's listings that have a layout. From those, the leader omits the members
   // that move_constant_members restores.
   std::set<std::string> listing_tags;
+  OutputEncoding encoding;  // In a client's first request. The batch's report then has it.
 };
 
 struct PartExchangeResponse {
@@ -114,7 +122,8 @@ std::string describe_unmatched_retractions(uint64_t count, const Json& examples)
 Json format_part_layout(const PartLayout& layout);
 PartLayout parse_part_layout(const Json& document);
 
-// Defined for PartListing, PartExchangeRequest, PartExchangeResponse, PublishRequest and PreviousExports.
+// Defined for PartListing, PartExchangeRequest, PartExchangeResponse, PublishRequest, PreviousExports and
+// OutputEncoding.
 template <class Message>
 Json format_export_message(const Message& message);
 // Absent members have their defaults. Throws kInvalidInput.

@@ -82,14 +82,10 @@ def is_budget_used_up(report):
     return report["state"] == "aborted" and "repeated its full shuffle" in report["error"] and is_retried
 
 
-def check_outcomes(batch, overlaps_outage):
+def check_outcomes(batch):
     """Check the exit status and the round budgets, and that a job without success has published nothing."""
     reports = batch.list_reports()
-    statuses = [EXIT_STATUSES[report["state"]] for report in reports]
-    if batch.call.reply.get("output_errors"):  # The final check of its exports has failed.
-        assert overlaps_outage, batch
-        statuses.append(EXIT_STATUSES["failed"])
-    assert batch.call.status == max(statuses, default=1), batch
+    assert batch.call.status == max((EXIT_STATUSES[report["state"]] for report in reports), default=1), batch
     for report in reports:
         rounds = report["rounds"]
         assert len(report["round_details"]) <= rounds["used"] <= rounds["budget"] == 3, report
@@ -108,7 +104,6 @@ class History:
     batches: list = field(default_factory=list)
     bulk_batches: list = field(default_factory=list)  # The first has no fault.
     expected_hashes: dict = field(default_factory=dict)
-    outages: list = field(default_factory=list)  # (start time, end time) of each loss of the catalog.
 
     def summarize_calls(self):
         jobs = [job for call in self.calls for job in call.reply.get("jobs", [])]
@@ -122,13 +117,10 @@ class History:
             "errors": Counter(error for call in self.calls for error in call.list_errors()),
         }
 
-    def overlaps_outage(self, call):
-        return any(start < call.end_time and call.start_time < end for start, end in self.outages)
-
-    def check_availability(self):
-        """Check that every failed call overlaps an outage."""
+    def check_availability(self, outages):
+        """Check that every failed call overlaps one of the `outages`, which are (start time, end time)."""
         for call in filter(Call.list_errors, self.calls):
-            assert self.overlaps_outage(call), call
+            assert any(start < call.end_time and call.start_time < end for start, end in outages), call
 
     def find_snapshot(self, batch, snapshot):
         """Return the records that `batch` must have selected. A concurrent undo or expiry may or may not apply."""
@@ -181,7 +173,7 @@ class History:
         for earlier, later in itertools.combinations(ingests, 2):
             assert earlier.reply["sequence"] < later.reply["sequence"] and earlier.start_time < later.end_time
         for batch in self.batches + self.bulk_batches:
-            check_outcomes(batch, self.overlaps_outage(batch.call))
+            check_outcomes(batch)
         for batch in self.bulk_batches:
             self.check_bulk_batch(batch)
         with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:

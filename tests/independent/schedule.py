@@ -34,6 +34,7 @@ class Schedule:
         self.deployment, self.workload, self.random = deployment, workload, random
         self.controls = list(range(deployment.control_count))
         self.copies = {}  # Earlier copies of each machine's disk.
+        self.outages = []  # (start time, end time) of each loss of the catalog. Only then may a call fail.
 
     def pick_machines(self, count=None):
         """Return `count` machines, or a random number. Half of the time, the two leaders' machines come first."""
@@ -155,7 +156,7 @@ class Schedule:
     def recover_catalog(self, start_time):
         time.sleep(self.random.uniform(0, 4))
         self.deployment.require_success("cluster", "recover")
-        self.workload.history.outages.append((start_time, time.monotonic()))
+        self.outages.append((start_time, time.monotonic()))
 
     def replace_machine(self):
         """Add a machine, and decommission the workers of another."""
@@ -215,7 +216,7 @@ def run_schedule(directory, seed, fault_count, is_isolated):
             schedule.inject_faults(fault_count, has_partitions=is_isolated)
         print(json.dumps(workload.history.summarize_calls()))
         workload.check_history()
-    workload.history.check_availability()
+    workload.history.check_availability(schedule.outages)
     check_logs(deployment.directory)
 
 

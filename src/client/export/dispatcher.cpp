@@ -22,6 +22,7 @@ constexpr Duration kPingInterval = 1s;
 constexpr Duration kExporterAvoidanceTime = 10s;
 constexpr size_t kMaxCallThreadCount = 64;
 constexpr Duration kLeaseRenewalInterval = 2s;
+constexpr Duration kProbeInterval = 100ms;
 
 // Each task of a request has all the labels of its layout.
 size_t get_max_task_count(const PartLayout& layout) {
@@ -74,10 +75,10 @@ DirectoryInventory wait_for_lease(RpcClient& client, const std::string& address,
 struct ExportDispatcher::Exporter {
   std::string address;
   size_t running_task_count = 0;
-  std::set<std::string> export_ids;                           // The exports that have parts staged there.
-  std::map<std::string, std::string> directory_ids;           // The latest that it reported, by export ID.
-  Clock::time_point timeout_time = Clock::time_point::min();  // Of the last inventory request, if that failed.
-  std::vector<PartTask> tasks;                                // Without an outcome.
+  std::map<std::string, std::string> directory_ids;  // The latest that it reported, by export ID.
+  // From a failed request of list_sites until the exporter answers a ping: the time of the latest failure.
+  std::atomic<Clock::time_point> timeout_time = Clock::time_point::min();
+  std::vector<PartTask> tasks;  // Without an outcome.
   std::condition_variable_any condition;
   std::jthread thread;  // Starts with the first task.
 };
@@ -89,6 +90,7 @@ ExportDispatcher::ExportDispatcher(ClusterClient& cluster, bool is_distributed)
     exporters_[exporter.at("machine")] = std::make_unique<Exporter>(exporter.at("address"));
   }
   lease_thread_ = std::jthread([this](const std::stop_token& token) { renew_leases(token); });
+  probe_thread_ = std::jthread([this](const std::stop_token& token) { probe_failed_exporters(token); });
 }
 
 ExportDispatcher::~ExportDispatcher() {
@@ -100,15 +102,19 @@ Clock::time_point ExportDispatcher::get_failure_time(const std::string& address)
   return entry == failure_times_.end() ? Clock::time_point::min() : entry->second;
 }
 
+Clock::time_point ExportDispatcher::get_failure_time(const Exporter& exporter) const {
+  return std::max(get_failure_time(exporter.address), exporter.timeout_time.load());
+}
+
 ExportDispatcher::Exporter* ExportDispatcher::choose_exporter(const std::string& machine) {
   const Clock::time_point horizon = Clock::now() - kExporterAvoidanceTime;
   if (const auto entry = exporters_.find(machine);
-      entry != exporters_.end() && get_failure_time(entry->second->address) < horizon) {
+      entry != exporters_.end() && get_failure_time(*entry->second) < horizon) {
     return entry->second.get();
   }
   return std::ranges::min_element(exporters_, {},
                                   [&](const auto& entry) {
-                                    return std::pair(std::max(get_failure_time(entry.second->address), horizon),
+                                    return std::pair(std::max(get_failure_time(*entry.second), horizon),
                                                      entry.second->running_task_count);
                                   })
       ->second.get();
@@ -121,7 +127,7 @@ ExportDispatcher::Exporter* ExportDispatcher::find_site_exporter(const std::stri
                       return exporter->directory_ids[export_id] == directory_id;
                     });
   const auto best = std::ranges::min_element(candidates, {}, [&](const auto& exporter) {
-    return std::pair(std::max(get_failure_time(exporter->address), horizon), exporter->running_task_count);
+    return std::pair(std::max(get_failure_time(*exporter), horizon), exporter->running_task_count);
   });
   return best == candidates.end() ? nullptr : (*best).get();
 }
@@ -233,7 +239,6 @@ std::vector<PartOutcome> ExportDispatcher::wait_for_outcomes(Duration timeout) {
     const RunningTask task = std::move(running_tasks_.extract(outcome.task_id).mapped());
     if (task.exporter != nullptr) {
       --task.exporter->running_task_count;
-      if (outcome.status == PartStatus::kStaged) task.exporter->export_ids.insert(task.export_id);
       if (!outcome.directory_id.empty()) task.exporter->directory_ids[task.export_id] = outcome.directory_id;
     }
     if (outcome.status == PartStatus::kExporterFailed) failure_times_[task.exporter->address] = Clock::now();
@@ -249,9 +254,10 @@ std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& targ
   // Otherwise a silent machine would cost every job of a batch several timeouts.
   const Clock::time_point horizon = Clock::now() - kExporterAvoidanceTime;
   for (const auto& [machine, exporter] : exporters_) {
-    if (exporter->timeout_time < horizon || exporter->export_ids.contains(target.export_id)) sites.push_back({machine});
+    if (exporter->timeout_time.load() < horizon) sites.push_back({machine});
   }
   std::atomic<bool> has_failed = false;
+  std::vector<uint8_t> is_unavailable(sites.size());  // By site.
   run_for_each_index(sites.size() - 1, [&](size_t index) {
     DirectorySite& site = sites[index + 1];
     Exporter& exporter = *exporters_.at(site.machine);
@@ -268,17 +274,36 @@ std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& targ
         throw;
       }
       exporter.timeout_time = Clock::now();
-      exporter.export_ids.erase(target.export_id);
+      is_unavailable[index + 1] = 1;
     }
   });
-  std::erase_if(sites, [&](const DirectorySite& site) {
-    if (site.is_on_client) return false;
-    const Exporter& exporter = *exporters_.at(site.machine);
-    if (exporter.timeout_time == Clock::time_point::min()) return false;
-    failure_times_[exporter.address] = exporter.timeout_time;
-    return true;
-  });
-  return sites;
+  std::vector<DirectorySite> available_sites;
+  for (size_t index = 0; index < sites.size(); ++index) {
+    if (is_unavailable[index] == 0) available_sites.push_back(std::move(sites[index]));
+  }
+  absence_count_ += exporters_.size() + 1 - available_sites.size();
+  return available_sites;
+}
+
+void ExportDispatcher::probe_failed_exporters(const std::stop_token& stop_token) {
+  while (sleep_unless_stopped(kProbeInterval, stop_token)) {
+    std::vector<Exporter*> failed_exporters;
+    for (const auto& [machine, exporter] : exporters_) {
+      if (exporter->timeout_time.load() != Clock::time_point::min()) failed_exporters.push_back(exporter.get());
+    }
+    if (failed_exporters.empty()) continue;
+    run_for_each_index(failed_exporters.size(), [&](size_t index) {
+      Exporter& exporter = *failed_exporters[index];
+      try {
+        // The request that has failed may still block the exporter, which then stays omitted for the avoidance time.
+        if (!rpc_client_.call_method(exporter.address, PingExporterRequest{}, {kExporterTimeout, stop_token})
+                 .has_directory_request)
+          exporter.timeout_time = Clock::time_point::min();
+      } catch (const Error&) {
+        exporter.timeout_time = Clock::now();
+      }
+    });
+  }
 }
 
 std::vector<DirectorySite> ExportDispatcher::prepare_sites(const ExportTarget& target) {
@@ -308,10 +333,7 @@ std::vector<DirectorySite> ExportDispatcher::lock_sites(const ExportTarget& targ
 void ExportDispatcher::unlock_sites(const ExportTarget& target) noexcept {
   try {
     if (const std::lock_guard lock(mutex_); std::erase(lease_owner_ids_, target.owner_id) == 0) return;
-    for (const auto& [machine, exporter] : exporters_) {
-      exporter->export_ids.erase(target.export_id);
-      exporter->directory_ids.erase(target.export_id);
-    }
+    for (const auto& [machine, exporter] : exporters_) exporter->directory_ids.erase(target.export_id);
     list_sites(target, DirectoryAction::kUnlock);
   } catch (const std::exception&) {
     return;  // The leases expire.
@@ -341,8 +363,13 @@ void ExportDispatcher::apply_actions(std::span<const DirectorySite> sites,
   run_for_each_index(sites.size(), [&](size_t index) {
     if (sites[index].is_on_client) {
       apply_directory_action(make_request(sites[index]));
-    } else {
+      return;
+    }
+    try {
       call_directory_action(rpc_client_, exporters_.at(sites[index].machine)->address, make_request(sites[index]));
+    } catch (const Error& error) {
+      if (is_exporter_unavailable(error)) ++absence_count_;
+      throw;
     }
   });
 }

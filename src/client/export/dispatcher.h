@@ -1,6 +1,8 @@
 // Runs part tasks in this process or, for a distributed export, on the machines' exporter processes.
 #pragma once
 
+#include <atomic>
+
 #include "client/cluster_client.h"
 #include "client/export/service.h"
 #include "client/export/sites.h"
@@ -36,6 +38,8 @@ class ExportDispatcher {
   // Applies one request to each site, in parallel. Throws kUnavailable if an exporter does not answer.
   void apply_actions(std::span<const DirectorySite> sites,
                      const std::function<ExportDirectoryRequest(const DirectorySite&)>& make_request);
+  // Grows whenever one of these methods omits an exporter, or gets no answer from it.
+  uint64_t get_absence_count() const { return absence_count_; }
 
  private:
   struct Exporter;
@@ -54,6 +58,7 @@ class ExportDispatcher {
   };
 
   Clock::time_point get_failure_time(const std::string& address) const;
+  Clock::time_point get_failure_time(const Exporter& exporter) const;
   Exporter* choose_exporter(const std::string& machine);
   // Returns the least busy exporter that sees the directory, or nullptr if only the client does.
   Exporter* find_site_exporter(const std::string& export_id, const std::string& directory_id);
@@ -62,6 +67,8 @@ class ExportDispatcher {
   void poll_exporter(Exporter& exporter, const std::stop_token& stop_token);
   void record_outcome(PartOutcome outcome);
   void renew_leases(const std::stop_token& stop_token);
+  // list_sites omits an exporter that has failed, until it answers one of these pings.
+  void probe_failed_exporters(const std::stop_token& stop_token);
 
   RpcClient& rpc_client_;
   std::map<uint64_t, RunningTask> running_tasks_;
@@ -73,8 +80,10 @@ class ExportDispatcher {
   std::vector<std::string> lease_owner_ids_;
   std::map<std::string, std::unique_ptr<Exporter>> exporters_;  // By machine.
   std::unique_ptr<PartPool> pool_;
+  std::atomic<uint64_t> absence_count_ = 0;
   std::jthread release_thread_;
   std::jthread lease_thread_;
+  std::jthread probe_thread_;
 };
 
 }  // namespace tercet

@@ -24,8 +24,9 @@ LossCheck::LossCheck(ExportDispatcher& dispatcher, std::map<std::string, double>
 
 bool LossCheck::has_lost_parts(const ExportTarget& target) {
   const Json manifest = open_export_store(target)->read_own_manifest();
-  PartPlacement unverified = manifest.is_null() ? PartPlacement() : make_publish_request(manifest).placement;
-  while (!unverified.empty()) {
+  const PartPlacement placement = manifest.is_null() ? PartPlacement() : make_publish_request(manifest).placement;
+  for (PartPlacement unverified = placement; !unverified.empty();) {
+    unverified = placement;  // The caller needs all machines at one time.
     const std::vector<DirectorySite> sites = dispatcher_.list_sites(target);
     if (sites[0].inventory.published.export_id != target.export_id) return false;
     for (const DirectorySite& site : sites) {

@@ -10,7 +10,8 @@ class LossCheck {
   // `down_seconds` is the leader's, by machine. `export_seconds` is the duration of the batch's export.
   LossCheck(ExportDispatcher& dispatcher, std::map<std::string, double> down_seconds, double export_seconds);
 
-  // Returns whether a machine lacks a part of the export, or stays absent. All calls together wait for one timeout.
+  // Waits until all machines of the export answer at one time. Returns whether one lacks a part, or stays absent.
+  // All calls together wait for one timeout.
   bool has_lost_parts(const ExportTarget& target);
 
  private:

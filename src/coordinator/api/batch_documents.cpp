@@ -189,6 +189,8 @@ std::string describe_batch(BatchRun& batch, bool has_details, bool is_replayed) 
                    {"io", summary.io_bytes},
                    {"slow_machines", describe_slow_machines(summary)}};
   document.update(describe_limiting_resource(summary.resource_seconds));
+  if (const OutputEncoding encoding = batch.get_export_session().read_encoding(); !encoding.format.empty())
+    document["encoding"] = format_export_message(encoding);
   return format_with_jobs(std::move(document), table, has_details, [&](std::string& text, JobEntry& job) {
     if (has_details) return append_job_report(text, batch, job, updates);
     Json state = describe_job_state(job);

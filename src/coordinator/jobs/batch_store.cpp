@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/number.h"
+#include "base/stored_record.h"
 #include "migrations/batch_migration.h"
 
 namespace tercet {
@@ -12,6 +13,7 @@ constexpr const char* kGenerationKey = "batches/v2/generation";
 
 std::string get_index_key(const std::string& id) { return "batches/v2/index/" + id; }
 std::string get_data_prefix(const std::string& id) { return format_text("batches/v2/data/{}/", id); }
+std::string get_encoding_key(const std::string& id) { return get_data_prefix(id) + "encoding"; }
 std::string get_placement_prefix(const std::string& id) { return get_data_prefix(id) + "placements/"; }
 std::string get_commit_prefix(const std::string& id) { return get_data_prefix(id) + "commits/"; }
 std::string get_publication_prefix(const std::string& id) { return get_data_prefix(id) + "publications/"; }
@@ -82,6 +84,12 @@ std::set<JobIndex> BatchStore::read_publications(const std::string& id) {
   return jobs;
 }
 
+OutputEncoding BatchStore::read_encoding(const BatchSubmission& batch) {
+  const std::optional<Bytes> value = store_.read_value(get_encoding_key(batch.id));
+  const EncodingRecord record = value ? decode_stored_record<EncodingRecord>(*value) : EncodingRecord();
+  return record.instance_id == batch.instance_id ? record.encoding : OutputEncoding();
+}
+
 void BatchStore::write_generation(uint64_t generation) {
   store_.commit_writes({.puts = {{kGenerationKey, Bytes(std::from_range, std::to_string(generation))}}});
 }
@@ -127,6 +135,11 @@ void BatchStore::write_placement(const std::string& id, JobIndex job, const Part
 
 void BatchStore::write_publication(const std::string& id, JobIndex job) {
   store_.commit_writes({.puts = {{get_publication_prefix(id) + std::to_string(job), Bytes()}}});
+}
+
+void BatchStore::write_encoding(const BatchSubmission& batch, const OutputEncoding& encoding) {
+  store_.commit_writes(
+      {.puts = {{get_encoding_key(batch.id), encode_stored_record(EncodingRecord{batch.instance_id, encoding})}}});
 }
 
 void BatchStore::delete_batches(std::span<const std::string> ids) {

@@ -2,6 +2,7 @@
 //   generation                   the generation of the catalog that the batches were submitted to, in decimal
 //   index/BATCH                  BatchSummary
 //   data/BATCH/spec              BatchSubmission
+//   data/BATCH/encoding          EncodingRecord
 //   data/BATCH/results/JOB       the JobRecords that ended together, named by the first
 //   data/BATCH/placements/JOB    the PartPlacement of an export to the machines' own disks
 //   data/BATCH/commits/JOB       the JobRecord of a committed export, deleted when the batch ends
@@ -21,6 +22,13 @@ std::string get_job_id(const std::string& batch_id, JobIndex index);
 std::pair<std::string, JobIndex> parse_job_id(const std::string& job_id);
 std::string get_ledger_prefix(const std::string& batch_id);
 
+// The encoding in which a client exports a streaming batch.
+struct EncodingRecord {
+  static constexpr FeatureVersion kSinceVersion = 7;
+  std::string instance_id;  // A request for a deleted batch with this ID can write after the deletion.
+  OutputEncoding encoding;
+};
+
 class BatchStore {
  public:
   explicit BatchStore(MetadataStore& store) : store_(store) {}
@@ -33,6 +41,7 @@ class BatchStore {
   std::vector<JobRecord> read_export_commits(const std::string& id);
   std::map<JobIndex, PartPlacement> read_placements(const std::string& id);
   std::set<JobIndex> read_publications(const std::string& id);
+  OutputEncoding read_encoding(const BatchSubmission& batch);
 
   void write_generation(uint64_t generation);
   void write_batch(const BatchSubmission& record, const BatchSummary& summary);
@@ -45,6 +54,7 @@ class BatchStore {
   void write_export_commit(const std::string& id, const JobRecord& job);
   void write_placement(const std::string& id, JobIndex job, const PartPlacement& placement);
   void write_publication(const std::string& id, JobIndex job);
+  void write_encoding(const BatchSubmission& batch, const OutputEncoding& encoding);
   void delete_batches(std::span<const std::string> ids);
 
  private:

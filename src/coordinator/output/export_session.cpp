@@ -11,6 +11,8 @@ constexpr Duration kMaxExchangeWait = 30s;
 constexpr Duration kPublicationTimeout = 2s;
 // A new leader regards each worker as down until its first heartbeat.
 constexpr double kMinLostSeconds = 3;
+constexpr std::array<std::string_view, 3> kOutputFormats = {"parquet", "csv", "raw"};
+constexpr std::array<std::string_view, 2> kAddressEncodings = {"binary", "text"};
 
 ExportState get_export_state(const JobLifecycle& lifecycle) {
   if (lifecycle.get_state() == JobState::kPublishing) return ExportState::kPublishing;
@@ -108,10 +110,38 @@ void ExportSession::record_lost_days(const LostDays& lost) {
   job.needs_revision = true;
 }
 
+OutputEncoding ExportSession::read_encoding() {
+  const BatchSubmission& submission = table_.get_submission();
+  if (!submission.is_streaming || submission.is_query()) return {};
+  const std::scoped_lock lock(encoding_mutex_);
+  if (!encoding_) encoding_ = BatchStore(services_.store).read_encoding(submission);
+  return *encoding_;
+}
+
+void ExportSession::record_encoding(const OutputEncoding& encoding) {
+  const BatchSubmission& submission = table_.get_submission();
+  if (encoding.format.empty() || submission.is_query() || get_cluster_feature_version() < EncodingRecord::kSinceVersion)
+    return;
+  check_input(std::ranges::contains(kOutputFormats, encoding.format) &&
+                  std::ranges::contains(kAddressEncodings, encoding.addresses),
+              "field \"encoding\" has format={:.20?} and addresses={:.20?}, which no export has", encoding.format,
+              encoding.addresses);
+  const OutputEncoding stored_encoding = read_encoding();
+  if (stored_encoding == encoding) return;
+  const auto has_outcome = [](const JobEntry& job) { return job.lifecycle.has_outcome(); };
+  if (const auto lock = table_.lock_jobs();
+      !stored_encoding.format.empty() && std::ranges::all_of(table_.list_jobs(), has_outcome))
+    return;
+  const std::scoped_lock lock(encoding_mutex_);
+  BatchStore(services_.store).write_encoding(submission, encoding);
+  encoding_ = encoding;
+}
+
 PartExchangeResponse ExportSession::exchange_parts(const PartExchangeRequest& request) {
   const BatchSubmission& submission = table_.get_submission();
   check_input(submission.is_streaming, "batch \"{}\" stores its output; use `tercet export`", submission.id);
   request_time_ = Clock::now();
+  record_encoding(request.encoding);
   const auto find_job = [&](const PartReference& part) {
     JobEntry& job = table_.get_job(parse_job_id(part.job_id).second);
     return job.parts && !job.lifecycle.has_outcome() ? &job : nullptr;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "coordinator/jobs/job_table.h"
 #include "coordinator/jobs/leader_services.h"
@@ -25,6 +26,9 @@ class ExportSession {
   // Returns the time since the client's last exchange_parts.
   double get_silence_seconds() const { return get_seconds_since(request_time_); }
 
+  // Returns the encoding of the last client that attached to the running batch, or else of the first that followed.
+  OutputEncoding read_encoding();
+
   PartListing list_stored_parts(JobIndex index) const;
   // Returns, for each job that has any, the exported parts on machines whose workers are all down or removed.
   std::map<JobIndex, PartPlacement> list_lost_parts() const;
@@ -32,6 +36,7 @@ class ExportSession {
   std::set<JobIndex> list_late_publications() const;
 
  private:
+  void record_encoding(const OutputEncoding& encoding);
   void commit_export(JobEntry& job, const PublishRequest& request);
   void confirm_publication(JobEntry& job);
   // The caller holds the table's lock.
@@ -45,6 +50,8 @@ class ExportSession {
   LeaderServices services_;
   JobTable& table_;
   std::atomic<Clock::time_point> request_time_ = Clock::now();
+  std::mutex encoding_mutex_;
+  std::optional<OutputEncoding> encoding_;  // Absent until it is read from the store.
 };
 
 // ExportSession::list_lost_parts for a batch that is not loaded.

@@ -14,6 +14,7 @@
 #include "client/export/directory.h"
 #include "client/export/service.h"
 #include "coordinator/jobs/batch_records.h"
+#include "coordinator/jobs/batch_store.h"
 #include "metadata/log_position.h"
 #include "metadata/value_reader.h"
 #include "protocol/export_protocol.h"
@@ -110,9 +111,9 @@ struct LayoutPrinter {
 
 TEST(StoredFormatTest, ReleasedLayoutsAreUnchanged) {
   LayoutPrinter printer;
-  printer
-      .describe_types<DatasetCatalog, GroupMember, IndexEntry, StoredWorker, BatchSubmission, BatchSummary, JobRecord,
-                      LedgerEntry, LedgerCheckpoint, SummarySet, PartFile, StagedUploads, BucketAssembly>();
+  printer.describe_types<DatasetCatalog, GroupMember, IndexEntry, StoredWorker, BatchSubmission, BatchSummary,
+                         JobRecord, LedgerEntry, LedgerCheckpoint, SummarySet, PartFile, StagedUploads, BucketAssembly,
+                         EncodingRecord>();
   printer.lines.insert("CatalogChange " + printer.describe_type<CatalogChange>());
   printer.lines.insert("PartPlacement " + printer.describe_type<PartPlacement>());
   // These pass between two releases during a rolling upgrade.

@@ -1,0 +1,106 @@
+"""Exporters that restart or fall silent during a distributed batch."""
+
+import os
+import subprocess
+import time
+from pathlib import Path
+
+import numpy as np
+import test_export_remedies
+from support.cluster import TERCET_PROGRAM, ProcessId, wait_until
+from support.commands import ingest_values, try_finish_command
+from support.failpoint_gate import FailpointGate
+from test_export_remedies import SORT
+
+local_night = test_export_remedies.local_night
+
+
+class RestartableExporter:
+    def __init__(self, night, machine):
+        self.night, self.directory, self.id = night, night.root / machine, machine.replace("worker", "exporter")
+        pid = night.cluster.known_processes[self.id]["pid"]
+        self.config_path = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2]
+
+    def kill_process(self):
+        self.night.cluster.kill_process(self.id)
+
+    def start_process(self):
+        cluster, command = self.night.cluster, [TERCET_PROGRAM, "exporter", self.config_path]
+        process = subprocess.Popen(
+            command, cwd=self.directory, env=cluster.environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+        )
+        self.night.exporter_stack.enter_context(process)
+        self.night.exporter_stack.callback(process.kill)
+        assert b"started" in process.stdout.readline()
+        cluster.known_processes[self.id]["pid"] = ProcessId(process.pid)
+
+
+def start_final_check(night):
+    """Return the client, the gate at which its final check waits, and two exporters that have parts."""
+    night.ingest_values(range(len(night.values), 400_000))
+    night.cluster.clear_failpoints()
+    gate = FailpointGate(night.cluster, "export.before_loss_check")
+    process = night.cluster.start_command(*night.make_command({"sorted": SORT}))
+    gate.wait_for_thread()
+    machines = sorted({part["machine"] for part in night.read_manifest("sorted")["parts"]})
+    return process, gate, RestartableExporter(night, machines[0]), RestartableExporter(night, machines[1])
+
+
+def test_two_exporters_that_restart_in_turn_fail_no_check(local_night):
+    process, gate, first, second = start_final_check(local_night)
+    first.kill_process()
+    gate.release_thread()
+    time.sleep(2)
+    second.kill_process()
+    first.start_process()
+    time.sleep(4)
+    second.start_process()
+    local_night.cluster.finish_command(process)
+    local_night.check_exports(["sorted"])
+
+
+def test_an_exporter_that_stops_once_the_other_has_returned_fails_no_check(local_night):
+    process, gate, first, second = start_final_check(local_night)
+    return_gate = FailpointGate(local_night.cluster, "export.after_machines_return")
+    first.kill_process()
+    gate.release_thread()
+    time.sleep(2)
+    first.start_process()
+    # On a slow host, the check can miss the absence or start a repair.
+    descriptor = wait_until(lambda: return_gate.try_open_writer() or process.poll() is not None, "the check continues")
+    return_gate.path.unlink()
+    second.kill_process()
+    if descriptor is not True:
+        os.close(descriptor)
+    time.sleep(2)
+    second.start_process()
+    local_night.cluster.finish_command(process)
+    local_night.check_exports(["sorted"])
+
+
+def count_staging_jobs(directory):
+    return len({path.parent for path in directory.glob("*/_staging-*/[0-9]*-*-*")})
+
+
+def test_a_silent_exporter_delays_a_batch_only_once(start_cluster, tmp_path):
+    (tmp_path / "machines").mkdir()
+    cluster = start_cluster(memory="256MiB", options=["--export-root", tmp_path / "machines"])
+    ingest_values(cluster, "t", np.arange(1_500_000) * 7919 % 1_000_003)
+    jobs = [
+        {"name": f"sort{index}", "kind": "sort", "dataset": "t", "key": ["value"], "where": f"value >= {index}"}
+        for index in range(40)
+    ]
+    output_directory = tmp_path / "machines/output"
+    process = cluster.start_command(
+        "run", cluster.write_json({"jobs": jobs}), "--output", output_directory, "--distributed"
+    )
+    wait_until(
+        lambda: process.poll() is not None or count_staging_jobs(output_directory) >= 15,
+        "15 jobs have staged parts",
+        600,
+        0.002,
+    )
+    cluster.pause_process("exporter-0")
+    result = try_finish_command(process, 30)
+    cluster.resume_process("exporter-0")
+    assert result.returncode == 0, result.stderr
