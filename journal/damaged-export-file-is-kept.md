@@ -14,7 +14,7 @@ directory; exporters read the files on their own disks. A rotating share was rej
 `run --output`, reads the export once or a few times. The hash is a field of feature version 7, so files from before `cluster finalize` lack it, and
 are not kept.
 
-**Still open.** A repair compares only sizes in a bucket, and for files without a hash. Damage between the check and the publication
+**Still open.** A repair compares only the sizes of files without a hash. A bucket has [ETags](repair-accepts-overwritten-object.md). Damage between the check and the publication
 is found on the next night, unless a merge has copied it.
 
 **Tests.** `tests/test_export_damage.py`.

@@ -11,7 +11,6 @@ The directory keeps the earlier rows, and the job stays `committed`. Release 0.4
 **Fix.** A repair takes the generation of the published manifest with its `submit_unix_ms`, or else that time. It exceeds only the
 published exports that it replaces, and ignores assemblies.
 
-**Limit.** By reading, the repair removes the later assembly, whose job is then ordered by its `submit_unix_ms`. If that batch was
-submitted before the earlier export was published, it still counts as replaced.
+The repair also [removed the later assembly](repair-removes-later-assembly.md).
 
 **Test.** `test_a_repair_does_not_outrank_a_later_committed_export` in `tests/test_export_remedies.py`.

@@ -1,4 +1,4 @@
-# A silent exporter delays a distributed batch by 4 s per job (N56)
+# A silent exporter delays a distributed batch by 4 s per job
 
 **Found by** a tester of the earlier fixes (a model).
 

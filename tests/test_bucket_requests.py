@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 import test_object_storage
 from support.exports import MANIFEST_NAME, store_sort
+from support.failpoint_gate import FailpointGate
 from support.s3_proxy import make_error_response, run_proxy
 from test_incremental_sort import JOBS, Nights
 from test_object_storage import (
@@ -309,4 +310,26 @@ def test_a_repair_ends_early_if_every_request_fails(minio, url, cluster):
 
     with use_proxy(cluster, minio, handle_request):
         cluster.run_command("batch", "repair", batch_id, "--output", url, expected_status=2)
+    assert len(requests) < len(jobs)
+
+
+def test_an_outage_during_the_final_check_ends_the_command_at_its_first_job(minio, url, cluster):
+    """Status 400 is not retried. In an outage, each of these requests takes two minutes."""
+    jobs = [SMALL_JOB | {"name": f"sorted{index}"} for index in range(5)]
+    batch_id = cluster.run_json("run", cluster.write_json({"jobs": jobs}), "--output", url)["batch_id"]
+    requests, has_outage = [], threading.Event()
+
+    def handle_request(request):
+        if not has_outage.is_set():
+            return request.forward_to_server()
+        requests.append(request)
+        return make_error_response(400, "Outage")
+
+    gate = FailpointGate(cluster, "export.before_loss_check")
+    with use_proxy(cluster, minio, handle_request):
+        process = cluster.start_command("batch", "repair", batch_id, "--output", url)
+        gate.wait_for_thread()
+        has_outage.set()
+        gate.release_thread()
+        assert "Outage" in cluster.finish_command(process, expected_status=1).stderr
     assert len(requests) < len(jobs)

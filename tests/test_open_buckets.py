@@ -7,9 +7,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import test_object_storage
-from support.commands import ingest_values, try_command, write_text
+from support.commands import try_command, write_text
 from support.open_bugs import mark_open_bug, raise_as_bug
-from test_object_storage import read_manifest
 
 from bench.minio import BUCKET
 
@@ -55,21 +54,3 @@ def test_a_reader_of_several_pages_gets_one_export(cluster, minio, dataset, url)
         nights += read_nights(name for name in minio.list_names(url) if name > first_page[-1])
         with raise_as_bug():
             assert nights in (["monday"] * 6, ["tuesday"] * 6)
-
-
-@mark_open_bug("a repair compares only the size of an object")
-def test_a_repair_accepts_no_damaged_object(cluster, minio, dataset, url):
-    ingest_values(cluster, dataset, range(1000, 2000))
-    options = ["--output", url, "--format", "csv"]
-    cluster.run_command("sort", dataset, "--key", "value", "--run-id", dataset, *options)
-
-    def read_parts():
-        part_urls = [f"{url}/sort/{part['file']}" for part in read_manifest(minio, f"{url}/sort")["parts"]]
-        return {part_url: minio.read_object(part_url) for part_url in part_urls}
-
-    ((part_url, content),) = ((part_url, content) for part_url, content in read_parts().items() if b",1500," in content)
-    minio.write_object(part_url, content.replace(b",1500,", b",9500,"))
-    if try_command(cluster, "batch", "repair", dataset, *options).returncode == 0:
-        is_intact = any(b",1500," in content for content in read_parts().values())
-        with raise_as_bug():
-            assert is_intact

@@ -203,6 +203,12 @@ void add_batch_commands(CLI::App& app, CommandContext& context) {
     Json document = read_batch(context, id);
     inherit_output_options(context.get_cluster(), *batch.get_subcommand("wait"), document, *options);
     document["is_replayed"] = document["is_finished"];
+    if (document["is_finished"] == false && document["is_streaming"] == true && options->output_directory.empty()) {
+      print_warning(
+          format_text("batch {0} ends only while a client exports it; if that client has stopped, run `tercet batch "
+                      "wait {0} --output DIR`",
+                      id));
+    }
     follow_batch(context, std::move(document), *options);
   };
   add_output_options(add_id_command(batch, "wait", "Reattach to a batch and wait for it", wait_for_batch), *options);

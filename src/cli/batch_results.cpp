@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string.hpp>
 #include <ranges>
+#include <regex>
 
 #include "base/number.h"
 #include "cli/batch_report.h"
@@ -17,13 +18,21 @@
 namespace tercet {
 namespace {
 
-// As in a sort's CSV export, text that a spreadsheet would evaluate gains an apostrophe. A decimal string is a number.
+// ISO 8601 puts a sign before a year outside 0 to 9999.
+bool is_expanded_time(const std::string& text) {
+  static const std::regex pattern(R"([+-]\d{4,9}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z)");
+  return std::regex_match(text, pattern);
+}
+
+// As in a sort's CSV export, text that a spreadsheet would evaluate gains an apostrophe, and a number or a time does
+// not.
 std::string format_csv_cell(const Json& value) {
   if (value.is_null()) return "";
   std::string text = value.is_string() ? value.get<std::string>() : format_json(value);
   if (value.is_boolean() || try_parse_number<double>(text)) return text;
   const size_t start = text.find_first_not_of('\'');
-  if (start != std::string::npos && std::string_view("=+-@\t\r").contains(text[start])) text.insert(0, 1, '\'');
+  if (start != std::string::npos && std::string_view("=+-@\t\r").contains(text[start]) && !is_expanded_time(text))
+    text.insert(0, 1, '\'');
   return '"' + boost::replace_all_copy(text, "\"", "\"\"") + '"';
 }
 

@@ -1,5 +1,6 @@
 #include "cli/terminal.h"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -19,12 +20,19 @@ std::string escape_control_characters(std::string_view text) {
 }
 
 bool try_write_to_stdout(std::string_view text) {
-  const bool is_written = std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0;
-  // A reader that has closed its pipe, such as `head`, expects no more output.
-  if (!is_written && errno != EPIPE) {
-    throw_error(ErrorCode::kIo, "cannot write to stdout: {}", std::generic_category().message(errno));
+  while (!text.empty()) {
+    if (const ssize_t size = write(STDOUT_FILENO, text.data(), text.size()); size >= 0) {
+      text.remove_prefix(size);
+    } else if (errno == EAGAIN) {  // The descriptor is non-blocking, and its reader has paused.
+      pollfd descriptor{.fd = STDOUT_FILENO, .events = POLLOUT};
+      poll(&descriptor, 1, -1);
+    } else if (errno == EPIPE) {  // A reader that has closed its pipe, such as `head`, expects no more output.
+      return false;
+    } else if (errno != EINTR) {
+      throw_error(ErrorCode::kIo, "cannot write to stdout: {}", std::generic_category().message(errno));
+    }
   }
-  return is_written;
+  return true;
 }
 
 void write_to_stdout(std::string_view text) { try_write_to_stdout(text); }

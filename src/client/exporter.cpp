@@ -7,6 +7,7 @@
 #include "client/export/entries.h"
 #include "client/export/job_export.h"
 #include "client/export/loss_check.h"
+#include "formats/objects/object_client.h"
 #include "rpc/http.h"
 
 namespace tercet {
@@ -276,19 +277,17 @@ class BatchExport {
     }
     // A new leader may not have the request, so it is repeated until the job has ended.
     const auto request = publish_requests_.find(job.job_id);
-    if (request != publish_requests_.end() && (job.state == ExportState::kPublishing || !request->second.error.empty()))
-      send_publish_request(job, request->second);
-  }
-
-  void send_publish_request(const PartListing& job, const PublishRequest& request) {
-    cluster_.call_api("POST", get_job_target(job.job_id, "publish"), format_export_message(request));
+    if (request == publish_requests_.end() || (job.state != ExportState::kPublishing && request->second.error.empty()))
+      return;
+    request_job_end(cluster_, job.job_id, request->second);
     next_exchange_time_ = {};
   }
 
   // `job` has succeeded, and `request` describes its published export.
   void confirm_publication(const PartListing& job, PublishRequest request) {
     request.export_id = export_ids_.at(job.job_id);
-    if (job.is_publication_unconfirmed) send_publish_request(job, request);
+    if (job.is_publication_unconfirmed)
+      cluster_.call_api("POST", get_job_target(job.job_id, "publish"), format_export_message(request));
   }
 
   bool has_staging_directory(const PartListing& job) {
@@ -328,6 +327,7 @@ class BatchExport {
         conflicts_[job.job_id] = {.message = exception.what()};
         return;
       }
+      check_bucket_availability(exception);
       job_export.abandon_export();
       exports_.erase(job.job_id);
       publish_requests_[job.job_id] = {.error = exception.what(), .export_id = job.export_id};
@@ -351,10 +351,18 @@ class BatchExport {
         confirm_publication(job, request->second);
       }
     } catch (const std::exception& exception) {
+      check_bucket_availability(exception);
       // The other jobs' exports go on. An unsuccessful job has its own error.
       if (job.state == ExportState::kSucceeded) record_publication_error(job, exception);
     }
     exports_.erase(job.job_id);
+  }
+
+  // Throws if `exception` is a failed request and the bucket still fails, since each further job would wait for the
+  // same retries.
+  void check_bucket_availability(const std::exception& exception) const {
+    if (is_object_url(options_.output_directory) && convert_exception(exception).get_code() == ErrorCode::kIo)
+      get_object_client().list_objects(options_.output_directory / "", 1);
   }
 
   void record_publication_error(const PartListing& job, const std::exception& exception) {
@@ -372,6 +380,7 @@ class BatchExport {
       if (status == ExportStatus::kIncomplete && loss_check != nullptr) status = wait_for_machines(job, *loss_check);
       if (status == ExportStatus::kIncomplete) problems_.incomplete_job_names.push_back(job.name);
     } catch (const std::exception& exception) {
+      check_bucket_availability(exception);
       record_publication_error(original_job, exception);
     }
     exports_.erase(original_job.job_id);

@@ -24,6 +24,7 @@ class RowReader {
 
   // Returns whether `job` has other parts than before, as under a new plan. The first part is then the next.
   bool update_job(const PartListing& job) {
+    relay_address_ = job.relay_address;
     if (job.export_id == export_id_) return false;
     layout_ = job.layout.value();
     if (std::exchange(export_id_, job.export_id).empty())
@@ -44,6 +45,7 @@ class RowReader {
     const auto count_failures = [&](const PartReplica& replica) { return failure_counts_[replica.address]; };
     PartTask task = make_part_task(layout_, part, is_stored_);
     task.worker_address = std::ranges::min(part.replicas, {}, count_failures).address;
+    if (failure_counts_[task.worker_address] > 0) task.relay_address = relay_address_;
     RowPrefix position = part_start_;
     const auto consume_block = [&](BlockView& block) { deliver_block(block, position); };
     const Schema& schema = layout_.schema;
@@ -107,6 +109,7 @@ class RowReader {
   bool is_stored_;
   std::stop_source stop_source_;
   std::string export_id_;
+  std::string relay_address_;
   PartLayout layout_;
   std::vector<uint32_t> report_hashes_;  // Of the finished parts.
   RowPrefix part_start_;                 // The rows of the finished parts.
@@ -188,8 +191,7 @@ bool read_streamed_rows(ClusterClient& cluster, const std::string& batch_id, Row
     tracker.append_reports(job.job_id, response.epoch, request);
     if (job.state == ExportState::kPublishing) {
       reader.check_result(job);
-      cluster.call_api("POST", get_job_target(job.job_id, "publish"),
-                       format_export_message(PublishRequest{.export_id = job.export_id}));
+      request_job_end(cluster, job.job_id, {.export_id = job.export_id});
     } else if (reader.get_next_part_index() == part_index) {
       request.wait_ms = kPollInterval.count();
     }

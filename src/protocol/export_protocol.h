@@ -66,6 +66,7 @@ struct PartReference {
   std::string job_id;
   uint32_t index = 0;
   uint64_t attempt_id = 0;  // Of an unreadable part; 0 for a part that was exported, and whose file is lost.
+  std::string export_id;    // If not empty, the leader ignores the reference once the job has another plan.
 };
 
 // The values of `--format` and `--addresses`.

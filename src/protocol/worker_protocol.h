@@ -301,7 +301,7 @@ struct LinkProbeResult {
   uint64_t transferred_bytes = 0;  // By the whole worker, in `seconds`.
 };
 
-// Reads a streamed part through the leader, for a client or exporter that cannot connect to its worker. The leader
+// Reads a part through the leader, for a client or exporter that cannot connect to its worker. The leader
 // passes the request on as a command, which the worker answers with a RelayedPiece.
 struct RelayPartRequest {
   static constexpr std::string_view kMethod = "part.relay";
@@ -312,6 +312,8 @@ struct RelayPartRequest {
   std::string worker_address;
   ReadPartRequest part;
   uint64_t offset = 0;
+  SinceVersion<7> since_version_7;
+  bool is_stored = false;  // If so, the `attempt_id` of `part` is a segment's ID.
 };
 
 struct RelayedPiece {

@@ -21,7 +21,10 @@ void PartSender::send_piece(RelayPartRequest request) {
 }
 
 RelayedPiece PartSender::read_piece(const RelayPartRequest& request) try {
-  const std::shared_ptr<File> file = parts_.open_part(request.part);
+  const uint64_t id = request.part.attempt_id;
+  const std::shared_ptr<File> file =
+      request.is_stored ? std::make_shared<File>(File::open_for_reading(replicas_.get_member_path(id, id)))
+                        : parts_.open_part(request.part);
   const uint64_t size = file->get_size();
   RelayedPiece piece{request.request_id, Bytes(std::min(kPieceBytes, size - std::min(size, request.offset)))};
   file->read_at(request.offset, piece.bytes);

@@ -98,7 +98,7 @@ class TaskRunner {
   OutputStore outputs_;
   PartStore parts_;
   SummaryStore summaries_;
-  PartSender part_sender_{parts_, leader_};
+  PartSender part_sender_{parts_, disks_, leader_};
   MemoryBudget read_buffer_budget_;
   const TaskEnvironment environment_;
 

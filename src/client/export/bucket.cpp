@@ -32,6 +32,15 @@ std::optional<uint64_t> find_object_size(const ObjectListing& objects, const std
   return entry == objects.end() ? std::nullopt : std::optional(entry->second.size);
 }
 
+// Up to release 0.4.0, only the parts of an incremental export have an ETag.
+void omit_overwritten_parts(const Json& manifest, ObjectListing& objects) {
+  for (const Json& part : manifest.at("parts")) {
+    const auto entry = objects.find(get_manifest_string(part, "file"));
+    const std::string etag = get_manifest_string(part, kFileVersionMember);
+    if (entry != objects.end() && !etag.empty() && entry->second.etag != etag) objects.erase(entry);
+  }
+}
+
 bool has_assembly(const ObjectListing& objects, const BucketStaging& area) {
   return objects.contains(area.get_url().filename() / kAssemblyName);
 }
@@ -71,7 +80,9 @@ class ExportBucket final : public ExportStore {
 
   DirectoryInventory read_inventory() const override {
     if (target_.owner_id.empty()) return open_attempt(choose_salts()).read_inventory();
-    const ObjectListing objects = list_objects();
+    ObjectListing objects = list_objects();
+    const Json manifest = read_listed_manifest(objects);
+    if (is_own_manifest(manifest)) omit_overwritten_parts(manifest, objects);
     DirectoryInventory inventory;
     for (const BucketStaging& area : list_areas(objects)) {
       const std::optional<BucketAssembly> assembly = has_assembly(objects, area) ? area.read_assembly() : std::nullopt;
@@ -81,7 +92,7 @@ class ExportBucket final : public ExportStore {
       if (!inventory.has_temporary_files) inventory.has_temporary_files = !area.has_area();
     }
     add_published_export(
-        read_listed_manifest(objects), std::bind_front(find_object_size, std::cref(objects)),
+        manifest, std::bind_front(find_object_size, std::cref(objects)),
         [&](const std::string& name) { return objects.at(name).etag; }, inventory);
     return inventory;
   }
@@ -133,7 +144,7 @@ class ExportBucket final : public ExportStore {
       throw_error(ErrorCode::kUnavailable, "{} is missing", (staging_ / kAssemblyName).native());
     }
     // Until its upload is aborted, a predecessor's late completion can add a part. So the next listing has them all.
-    remove_other_areas(list_objects(kStagingPrefix), /*removes_assemblies=*/true);
+    remove_replaced_areas(parse_manifest_text(assembly->manifest));
     replace_objects(*assembly);
     evaluate_failpoint("export.after_manifest");
     remove_staging();
@@ -142,14 +153,17 @@ class ExportBucket final : public ExportStore {
   void remove_staging() const override { remove_area(area_); }
 
   void remove_abandoned_files() const override {
-    remove_other_areas(list_objects(kStagingPrefix), /*removes_assemblies=*/false);
+    const ObjectListing objects = list_objects(kStagingPrefix);
+    for (const BucketStaging& area : list_areas(objects)) {
+      if (area.get_url() != staging_ && !has_assembly(objects, area)) remove_area(area);
+    }
   }
 
  private:
   void verify_lock() const { verify_bucket_lock(directory_, target_.owner_id); }
 
-  void remove_area(const BucketStaging& area) const {
-    area.remove_area([this] { verify_lock(); });
+  void remove_area(const BucketStaging& area, bool keeps_assembly = false) const {
+    area.remove_area([this] { verify_lock(); }, keeps_assembly);
   }
 
   // The store has the names of `attempt`, and holds no lock.
@@ -198,16 +212,24 @@ class ExportBucket final : public ExportStore {
     std::set<std::string> top_names;
     for (const std::string& name : std::views::keys(objects)) top_names.insert(name.substr(0, name.find('/')));
     std::vector<BucketStaging> areas;
-    for (const std::string& name : top_names | std::views::filter(is_staging_name))
-      areas.emplace_back(directory_ / name);
+    for (const std::string& name : top_names | std::views::filter(is_staging_name)) {
+      // As in is_staging_directory. All three kinds of name start with an underscore, and none of an area does.
+      const std::string prefix = name + "/_";
+      if (const auto entry = objects.lower_bound(prefix); entry == objects.end() || !entry->first.starts_with(prefix))
+        areas.emplace_back(directory_ / name);
+    }
     return areas;
   }
 
-  void remove_other_areas(const ObjectListing& objects, bool removes_assemblies) const {
+  // Keeps the area of a later export than `manifest`. If a marker shows that its uploads may be completing, only its
+  // assembly stays, whose generation lets a repair replace this export.
+  void remove_replaced_areas(const Json& manifest) const {
+    const ObjectListing objects = list_objects(kStagingPrefix);
     for (const BucketStaging& area : list_areas(objects)) {
       if (area.get_url() == staging_) continue;
-      if (!removes_assemblies && has_assembly(objects, area)) continue;
-      remove_area(area);
+      const std::optional<BucketAssembly> assembly = has_assembly(objects, area) ? area.read_assembly() : std::nullopt;
+      const bool is_later = assembly && is_later_export(parse_manifest_text(assembly->manifest), manifest);
+      if (!is_later || client_.find_object(directory_ / kIncompleteMarkerName)) remove_area(area, is_later);
     }
   }
 
@@ -319,8 +341,8 @@ class ExportBucket final : public ExportStore {
     run_object_requests(urls.size(), [&](size_t index) { copy_marker(urls[index]); });
   }
 
-  // Also gives the files of an incremental export their ETags, which an open upload does not have. Returns the listing
-  // that follows the completions.
+  // Also gives the files their ETags, which an open upload does not have. Returns the listing that follows the
+  // completions.
   ObjectListing complete_uploads(const BucketAssembly& assembly, Json& manifest) const {
     const Json& parts = manifest["parts"];
     run_object_requests(parts.size(), [&](size_t index) {

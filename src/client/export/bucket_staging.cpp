@@ -108,12 +108,14 @@ std::optional<BucketAttempt> BucketStaging::read_salts() const {
   });
 }
 
-void BucketStaging::remove_area(const std::function<void()>& verify_lock) const {
+void BucketStaging::remove_area(const std::function<void()>& verify_lock, bool keeps_assembly) const {
   ObjectClient& client = get_object_client();
   verify_lock();
-  client.delete_objects({url_ / kIdName, url_ / kAssemblyName});
-  const std::vector urls(std::from_range,
-                         client.list_objects(url_ / "", SIZE_MAX) | std::views::transform(&ObjectInfo::url));
+  std::vector<std::string> urls = {url_ / kIdName};
+  if (!keeps_assembly) urls.push_back(url_ / kAssemblyName);
+  client.delete_objects(urls);
+  urls.assign_range(client.list_objects(url_ / "", SIZE_MAX) | std::views::transform(&ObjectInfo::url));
+  if (keeps_assembly) std::erase(urls, (url_ / kAssemblyName).native());
   const std::string prefix = url_ / kUploadsPrefix;
   std::vector<ObjectUpload> uploads;
   std::mutex mutex;

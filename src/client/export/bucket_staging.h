@@ -39,7 +39,7 @@ class BucketStaging {
   // Returns nothing once the area's removal has begun.
   std::optional<BucketAttempt> read_salts() const;
   // Aborts the recorded uploads, and deletes every object. `verify_lock` throws if the caller has lost the lock.
-  void remove_area(const std::function<void()>& verify_lock) const;
+  void remove_area(const std::function<void()>& verify_lock, bool keeps_assembly) const;
 
   // `url` is below the export's directory.
   ObjectUpload create_upload(const std::string& url) const;

@@ -364,11 +364,12 @@ void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint3
 void ExportDirectory::publish_export(const std::set<uint32_t>& indexes) const {
   evaluate_failpoint("export.before_manifest");
   if (const Json manifest = read_manifest_in(assembly_); is_own_manifest(manifest)) {
-    remove_other_staging(true);
+    // An exchange would take the remaining assemblies out of the directory.
+    const bool has_later_assembly = remove_other_staging(std::bind_back(is_later_export, std::cref(manifest)));
     const std::set<std::string> names = list_part_names(manifest, indexes);
     fs::last_write_time(assembly_ / kExportManifestName, fs::file_time_type::clock::now());  // The time of publication.
     const bool is_same_export = has_own_part_names(read_manifest());
-    if (is_same_export || !try_exchange_directory(directory_, assembly_, names))
+    if (is_same_export || has_later_assembly || !try_exchange_directory(directory_, assembly_, names))
       replace_files_in_place(directory_, assembly_, names, is_same_export);
   } else if (!is_own_manifest(read_manifest())) {
     throw_error(ErrorCode::kIo, "{} is missing", (assembly_ / kExportManifestName).string());
@@ -385,16 +386,22 @@ void ExportDirectory::remove_staging() const {
 
 void ExportDirectory::remove_abandoned_files() const {
   clear_exchange_path(directory_);
-  remove_other_staging(false);
+  remove_other_staging([](const Json&) { return true; });
 }
 
-void ExportDirectory::remove_other_staging(bool removes_assemblies) const {
+bool ExportDirectory::remove_other_staging(const std::function<bool(const Json&)>& keeps_assembly) const {
+  bool has_kept_assembly = false;
   for (const std::string& name : list_names(directory_)) {
     const Path staging = directory_ / name;
-    if (!is_staging_name(name) || staging == staging_) continue;
-    if (std::error_code error; removes_assemblies || !fs::exists(staging / kAssemblyName / kExportManifestName, error))
+    if (!is_staging_directory(staging) || staging == staging_) continue;
+    if (std::error_code error; fs::exists(staging / kAssemblyName / kExportManifestName, error) &&
+                               keeps_assembly(read_manifest_in(staging / kAssemblyName))) {
+      has_kept_assembly = true;
+    } else {
       remove_staging_tree(staging);
+    }
   }
+  return has_kept_assembly;
 }
 
 }  // namespace tercet

@@ -33,7 +33,8 @@ class ExportDirectory final : public ExportStore {
   void move_staged_parts(const std::set<uint32_t>& indexes) const;
   void link_file(const FileLink& link) const;
   Path locate_assembly() const;
-  void remove_other_staging(bool removes_assemblies) const;
+  // Returns whether `keeps_assembly`, which receives an assembly's manifest, has kept one.
+  bool remove_other_staging(const std::function<bool(const Json&)>& keeps_assembly) const;
 
   Path assembly_;
 };

@@ -152,6 +152,8 @@ bool ExportDispatcher::try_submit_task(PartTask& task, const std::vector<PartRep
   });
   if (replica == replicas.end()) return false;
   task.worker_address = replica->address;
+  // The leader relays a stored part only once every replica has failed.
+  if (task.is_stored && !failure_times_.contains(replica->address)) task.relay_address.clear();
   std::unique_ptr<LocalRead> read;
   Exporter* exporter = nullptr;
   if (!exporters_.empty()) exporter = task.merge ? route_merge(task) : choose_exporter(replica->machine);

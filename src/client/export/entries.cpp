@@ -9,6 +9,7 @@
 
 #include "base/format.h"
 #include "base/hash.h"
+#include "client/export/store.h"
 #include "formats/export_layout.h"
 
 namespace tercet {
@@ -33,6 +34,15 @@ Path get_staging_path(const Path& directory, std::string_view export_id, std::st
 bool is_staging_name(const std::string& name) {
   static const std::regex pattern(std::string(kStagingPrefix) + "[0-9a-f]{16}");
   return std::regex_match(name, pattern);
+}
+
+bool is_staging_directory(const Path& path) {
+  std::error_code error;
+  return is_staging_name(path.filename()) && !fs::exists(path / kExportLockName, error) &&
+         !fs::exists(path / kExportManifestName, error) &&
+         !std::ranges::any_of(fs::directory_iterator(path, error), [](const fs::directory_entry& entry) {
+           return is_staging_name(entry.path().filename());
+         });
 }
 
 void remove_staging_tree(const Path& staging) {
@@ -122,7 +132,7 @@ std::vector<std::string> list_kept_names(const Path& directory) {
   const std::set<std::string> level_names = read_level_names(directory);
   std::erase_if(names, [&](const std::string& name) {
     return name == kExportManifestName || is_marker_name(name) || is_part_or_hidden_name(name) ||
-           is_staging_name(name) ||
+           is_staging_directory(directory / name) ||
            (level_names.contains(get_level_name(name)) && is_partition_of_only_parts(directory / name));
   });
   return names;

@@ -18,6 +18,8 @@ inline constexpr std::string_view kAssemblyName = "assembly";
 std::string format_export_key(std::string_view export_id, std::string_view format_name);
 Path get_staging_path(const Path& directory, std::string_view export_id, std::string_view format_name);
 bool is_staging_name(const std::string& name);
+// A job can have the name of a staging directory. Its directory then has a manifest, a lock or a staging directory.
+bool is_staging_directory(const Path& path);
 // A late task can add a file during the removal, and whatever remains is harmless.
 void remove_staging_tree(const Path& staging);
 // Within the output directory, an assembled file has a name that no reader's pattern for parts or extensions matches.

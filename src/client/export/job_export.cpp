@@ -55,6 +55,14 @@ std::string get_job_target(const std::string& job_id, std::string_view action) {
   return format_text("/v1/jobs/{}/{}", encode_url_component(job_id), action);
 }
 
+void request_job_end(ClusterClient& cluster, const std::string& job_id, const PublishRequest& request) {
+  try {
+    cluster.call_api("POST", get_job_target(job_id, "publish"), format_export_message(request));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+  }
+}
+
 Duration get_export_stall_timeout() { return evaluate_failpoint("export.shorten_stall_timeout") ? 5s : 60s; }
 
 void throw_export_stall(const std::string& reason) {

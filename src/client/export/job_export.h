@@ -12,6 +12,10 @@ namespace tercet {
 
 std::string get_job_target(const std::string& job_id, std::string_view action);
 
+// Ends a running job. If the leader has no such export, it does nothing: the next listing has the job's new plan, or
+// shows that its batch was deleted.
+void request_job_end(ClusterClient& cluster, const std::string& job_id, const PublishRequest& request);
+
 // An export fails once it has had failures for this long, and no progress.
 Duration get_export_stall_timeout();
 [[noreturn]] void throw_export_stall(const std::string& reason);

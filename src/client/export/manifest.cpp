@@ -146,9 +146,9 @@ bool try_locate_manifest_parts(Json& manifest, const std::vector<DirectorySite>&
 }
 
 void set_file_versions(Json& manifest, const std::function<std::string(const std::string&)>& get_version) {
-  if (!manifest.contains(kIncrementalMember)) return;
   for (Json& part : manifest["parts"]) part[kFileVersionMember] = get_version(part["file"]);
-  manifest[kIncrementalMember]["checksum"] = compute_manifest_checksum(manifest);
+  if (manifest.contains(kIncrementalMember))
+    manifest[kIncrementalMember]["checksum"] = compute_manifest_checksum(manifest);
 }
 
 PublishRequest make_publish_request(const Json& manifest) {

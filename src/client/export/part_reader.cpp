@@ -13,6 +13,7 @@ namespace {
 
 // The longest wait for a paused or unreachable worker before the part is tried elsewhere.
 constexpr Duration kFetchTimeout = 3s;
+constexpr FeatureVersion kStoredRelayVersion = 7;
 
 // A block whose ranks count from the start of the job's output rather than of the part.
 class RankedBlock final : public BlockView {
@@ -55,7 +56,9 @@ class PartSource {
       if (file_) set_write_pacing(location.is_disk_paced);
       if (!file_) request_part(true);
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kUnavailable || task.is_stored || task.relay_address.empty()) throw;
+      if (error.get_code() != ErrorCode::kUnavailable || task.relay_address.empty() ||
+          (task.is_stored && get_cluster_feature_version() < kStoredRelayVersion))
+        throw;
       call_.reset();
     }
     const MutableByteSpan magic_bytes = view_mutable_bytes(std::span(&magic_, 1));
@@ -78,8 +81,11 @@ class PartSource {
   void read_relayed_bytes(MutableByteSpan output) {
     for (; !output.empty(); output = output.subspan(move_bytes(unread_piece_, output))) {
       if (!unread_piece_.empty()) continue;
-      const RelayPartRequest request{
-          generate_random_bits(), task_.worker_address, {task_.source_id, true, task_.output_index}, offset_};
+      const RelayPartRequest request{.request_id = generate_random_bits(),
+                                     .worker_address = task_.worker_address,
+                                     .part = {task_.source_id, true, task_.output_index},
+                                     .offset = offset_,
+                                     .is_stored = task_.is_stored};
       relayed_piece_ = client_.call_method(task_.relay_address, request, options_).bytes;
       if (relayed_piece_.empty())
         throw_error(ErrorCode::kCorrupt, "source_id={} ends at offset={}", task_.source_id, offset_);

@@ -40,6 +40,7 @@ void PartTracker::apply_event(uint32_t index, PartEvent event) {
 }
 
 std::vector<const ReadyPart*> PartTracker::update_listing(const PartListing& listing, Clock::time_point now) {
+  export_id_ = listing.export_id;
   scheduled_part_count_ = listing.scheduled_part_count;
   listed_indexes_.clear();
   std::vector<const ReadyPart*> startable_parts;
@@ -96,18 +97,20 @@ void PartTracker::append_reports(const std::string& job_id, uint64_t epoch, Part
   epoch_ = epoch;
   for (const uint32_t index : listed_indexes_) {
     const Part& part = parts_.at(index);
-    if (part.state == PartState::kStaged && index < announced_part_count_) request.exported.push_back({job_id, index});
-    if (part.state == PartState::kUnreadable) request.unreadable.push_back({job_id, index, part.attempt_id});
+    if (part.state == PartState::kStaged && index < announced_part_count_)
+      request.exported.push_back({job_id, index, 0, export_id_});
+    if (part.state == PartState::kUnreadable)
+      request.unreadable.push_back({job_id, index, part.attempt_id, export_id_});
     // A lost part that is still listed needs no report.
     apply_event(index, PartEvent::kReported);
   }
   for (const uint32_t index : std::exchange(lost_indexes_, {})) {
-    if (parts_.at(index).state == PartState::kLost) request.unreadable.push_back({job_id, index});
+    if (parts_.at(index).state == PartState::kLost) request.unreadable.push_back({job_id, index, 0, export_id_});
     apply_event(index, PartEvent::kReported);
   }
   for (auto entry = parts_.lower_bound(announced_part_count_);
        entry != parts_.end() && entry->first < scheduled_part_count_; ++entry) {
-    if (entry->second.state == PartState::kStaged) request.exported.push_back({job_id, entry->first});
+    if (entry->second.state == PartState::kStaged) request.exported.push_back({job_id, entry->first, 0, export_id_});
   }
   announced_part_count_ = scheduled_part_count_;
 }

@@ -59,6 +59,7 @@ class PartTracker {
   std::vector<uint32_t> listed_indexes_;
   std::vector<uint32_t> lost_indexes_;
   uint32_t scheduled_part_count_ = 0;
+  std::string export_id_;  // Of the latest listing.
   uint64_t epoch_ = 0;
   uint32_t announced_part_count_ = 0;  // The leader of `epoch_` knows the staged parts below this index.
   size_t staged_part_count_ = 0;

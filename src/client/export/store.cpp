@@ -93,6 +93,12 @@ uint64_t get_content_hash(const Json& manifest_part) {
 
 uint64_t hash_manifest(const Json& manifest) { return hash_bytes(view_bytes(format_json(manifest))); }
 
+bool is_later_export(const Json& manifest, const Json& other_manifest) {
+  return std::ranges::all_of(std::array{"generation", "submit_unix_ms"}, [&](const char* name) {
+    return manifest.contains(name) && other_manifest.contains(name) && manifest[name] > other_manifest[name];
+  });
+}
+
 void throw_export_conflict(const Path& directory) {
   throw_error(ErrorCode::kConflict, "another export is writing to {}", directory.string());
 }

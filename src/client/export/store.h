@@ -14,9 +14,8 @@ namespace tercet {
 
 inline constexpr std::string_view kExportLockName = "_export.lock";
 inline constexpr int kExportManifestVersion = 1;
-// Members of the manifest of an incremental export, and of each of its parts.
-inline constexpr const char* kIncrementalMember = "incremental";
-inline constexpr const char* kFileVersionMember = "version";
+inline constexpr const char* kIncrementalMember = "incremental";  // Of the manifest of an incremental export.
+inline constexpr const char* kFileVersionMember = "version";      // Of a part of such an export, or of one in a bucket.
 inline constexpr const char* kContentHashMember = "content_hash";  // Of a part of any export.
 
 // Which published files an inventory reads, to omit those that differ from their content hash.
@@ -80,6 +79,10 @@ uint32_t get_part_index(const Json& manifest_part);
 
 // Returns the PartFile::content_hash of such an element.
 uint64_t get_content_hash(const Json& manifest_part);
+
+// Returns whether `manifest` is of a later batch than `other_manifest`, and would replace that export. Only a repair
+// meets such an assembly, which may be committed.
+bool is_later_export(const Json& manifest, const Json& other_manifest);
 
 [[noreturn]] void throw_export_conflict(const Path& directory);
 
@@ -148,7 +151,7 @@ class ExportStore {
   static void record_generation(const Json& manifest, DirectoryInventory& inventory);
   void add_assembly(const Json& manifest, const SizeFinder& find_size, DirectoryInventory& inventory) const;
   // Returns whether the existing file of an element of the published manifest's `parts` passes the target's
-  // ContentCheck. A bucket verifies its objects itself.
+  // ContentCheck. A bucket compares ETags instead.
   virtual bool has_valid_content(const Json& /*part*/, bool /*is_hash_required*/) const { return true; }
   // Both functions take a relative path, the second only that of an existing file.
   void add_published_export(const Json& manifest,

@@ -144,7 +144,8 @@ PartExchangeResponse ExportSession::exchange_parts(const PartExchangeRequest& re
   record_encoding(request.encoding);
   const auto find_job = [&](const PartReference& part) {
     JobEntry& job = table_.get_job(parse_job_id(part.job_id).second);
-    return job.parts && !job.lifecycle.has_outcome() ? &job : nullptr;
+    const bool is_current = part.export_id.empty() || part.export_id == table_.get_export_id(job);
+    return is_current && job.parts && !job.lifecycle.has_outcome() ? &job : nullptr;
   };
   if (const auto lock = table_.lock_jobs();
       !request.unreadable.empty() || !request.exported.empty() || !request.lost_days.empty()) {

@@ -25,7 +25,8 @@ PartRelay::PartRelay(WorkerSessions& sessions, const Membership& membership, Rpc
 }
 
 void PartRelay::forward_request(const RelayPartRequest& request, const Responder& responder) {
-  responder.check_capability(CapabilityKind::kReadStreamedPart, request.part.attempt_id);
+  responder.check_capability(request.is_stored ? CapabilityKind::kReadStoredPart : CapabilityKind::kReadStreamedPart,
+                             request.part.attempt_id);
   const std::scoped_lock lock(mutex_);
   const std::optional<WorkerId> worker = sessions_.try_send_command(request.worker_address, request);
   if (!worker) throw_error(ErrorCode::kUnavailable, "no worker at address={} is up", request.worker_address);

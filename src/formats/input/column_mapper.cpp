@@ -27,6 +27,12 @@ bool has_formula_guard(std::string_view text) {
   return offset > 0 && offset != text.npos && std::string_view("=+-@\t\r").contains(text[offset]);
 }
 
+// Every table that `--output -` prints has one of these fields.
+bool may_be_printed_output(const Table& table) {
+  return table.is_delimited_text &&
+         (std::ranges::contains(table.field_names, "sign") || std::ranges::contains(table.field_names, "count"));
+}
+
 // Names such as a_b and ab match after normalize_name, yet can be two columns.
 bool belongs_to_other_column(std::string_view field_name, std::string_view column_name, const Schema& schema) {
   return field_name != column_name && (field_name == "sign" || schema.find_column(field_name));
@@ -40,7 +46,9 @@ class ColumnMapper final : public RecordMapper {
         default_sign_(get_default_sign(options)),
         is_export_part_(table.is_export_part),
         removes_formula_guards_(table.is_delimited_text &&
-                                options.removes_formula_guards.value_or(table.is_export_part)) {
+                                options.removes_formula_guards.value_or(table.is_export_part)),
+        has_ambiguous_guards_(!options.removes_formula_guards && !table.is_export_part &&
+                              may_be_printed_output(table)) {
     value_options = resolve_value_options(options, /*has_utc_times=*/false);
     description.format_name = table.format_name;
     const std::vector<std::string> original_names = table.field_names;
@@ -238,7 +246,8 @@ class ColumnMapper final : public RecordMapper {
                     array.type()->ToString(), format_column_type(source.type), describe_type_values(source.type));
       }
       const auto texts = batch.get_texts(*source.field_index);
-      const bool removes_guards = removes_formula_guards_ && source.type.kind == TypeKind::kString;
+      const bool may_have_guards =
+          (removes_formula_guards_ || has_ambiguous_guards_) && source.type.kind == TypeKind::kString;
       const bool is_unsigned = source.type.is_unsigned();
       const Word maximum = ~Word{0} >> (64 - source.type.get_word_bit_count(0));
       for (const size_t end = failure.row; row < end; ++row) {
@@ -255,7 +264,12 @@ class ColumnMapper final : public RecordMapper {
             words[offset * stride + row - begin] = source.constant[offset];
           continue;
         }
-        if (removes_guards && has_formula_guard(text)) text.remove_prefix(1);
+        if (may_have_guards && has_formula_guard(text)) {
+          check_input(!has_ambiguous_guards_,
+                      "`--output -` may have added this string's apostrophe, to keep a spreadsheet from evaluating it; "
+                      "pass --remove-apostrophes if Tercet wrote the file, or else --keep-apostrophes");
+          text.remove_prefix(1);
+        }
         if (options_.has_inferred_types) parser.check_inferred_type(source.type, text);
         if (source.type.kind <= TypeKind::kF64 && has_leading_zero(text) && !has_dropped_zero_)
           has_dropped_zero_ = true;
@@ -322,6 +336,7 @@ class ColumnMapper final : public RecordMapper {
   Word default_sign_;
   bool is_export_part_;
   bool removes_formula_guards_;
+  bool has_ambiguous_guards_;
 
   std::vector<Source> sources_;
   std::vector<ColumnField> column_fields_;
