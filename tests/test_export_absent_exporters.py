@@ -1,4 +1,4 @@
-"""Exporters that restart or fall silent during a distributed batch."""
+"""Exporters that restart, fall silent or are down during a distributed batch."""
 
 import os
 import subprocess
@@ -6,11 +6,15 @@ import time
 from pathlib import Path
 
 import numpy as np
+import pytest
 import test_export_remedies
 from support.cluster import TERCET_PROGRAM, ProcessId, wait_until
 from support.commands import ingest_values, try_finish_command
+from support.etcd import EtcdHistory, encode_text
+from support.exports import MANIFEST_NAME
 from support.failpoint_gate import FailpointGate
-from test_export_remedies import SORT
+from support.roles import call_http, create_role_client
+from test_export_remedies import JOBS, SORT
 
 local_night = test_export_remedies.local_night
 
@@ -76,6 +80,59 @@ def test_an_exporter_that_stops_once_the_other_has_returned_fails_no_check(local
     second.start_process()
     local_night.cluster.finish_command(process)
     local_night.check_exports(["sorted"])
+
+
+def list_file_names(directory):
+    return sorted(path.name for path in directory.rglob("*") if path.is_file())
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "kill_with_leader"])
+@pytest.mark.parametrize("name", ["sorted", "daily"])
+def test_a_machine_that_missed_a_publication_drops_its_earlier_export(local_night, fault, name):
+    cluster, night = local_night.cluster, local_night
+    command = night.make_command({name: JOBS[name]})
+    cluster.run_command(*command)
+    exporter = RestartableExporter(night, night.read_manifest(name)["parts"][0]["machine"])
+    directory = exporter.directory / "output" / name
+    (directory / "notes.txt").touch()
+    (cluster.pause_process if fault == "pause" else cluster.kill_process)(exporter.id)
+    night.ingest_values(range(len(night.values), 2 * len(night.values)))
+    cluster.run_command(*command[:2], "--run-id", "later", *night.options)
+    assert MANIFEST_NAME in list_file_names(directory)
+    if fault == "kill_with_leader":
+        leader_id = cluster.wait_for_leader()
+        cluster.kill_process(leader_id)
+        cluster.run_command("cluster", "start", leader_id)
+    if fault == "pause":
+        cluster.resume_process(exporter.id)
+    else:
+        exporter.start_process()
+    wait_until(lambda: list_file_names(directory) == ["notes.txt"], "the machine has dropped its earlier export")
+    night.check_exports([name], batch_id="later")
+    cluster.run_command("batch", "repair", "later", *night.options)
+    night.check_exports([name], batch_id="later")
+
+
+def test_a_missed_publication_removes_no_current_export_and_none_of_another_token(local_night):
+    cluster, night = local_night.cluster, local_night
+    names = ["current", "other_token", "replaced"]
+    cluster.run_command(*night.make_command(dict.fromkeys(names, SORT)))
+    reader = create_role_client(cluster, "read")
+    machines = [process["id"] for process in cluster.list_processes("worker")]
+    for name, client, increment in zip(names, [cluster, reader, cluster], [0, 1, 1], strict=True):
+        generation = night.read_manifest(name)["generation"] + increment
+        body = {"directory": f"{night.options[1]}/{name}", "generation": generation, "machines": machines}
+        assert call_http(client, "POST", "/v1/missed-publications", body, cluster.wait_for_leader())[0] == 200
+    etcd, request = (
+        EtcdHistory(cluster),
+        {"key": encode_text("value/exports/missed/"), "range_end": encode_text("value/exports/missed0")},
+    )
+    wait_until(
+        lambda: "kvs" not in etcd.call_until_answered("metadata-0", "kv/range", request),
+        "the exporters have confirmed all publications",
+    )
+    assert not any(path.exists() for path in night.list_paths("replaced"))
+    night.check_exports(names[:2])
 
 
 def count_staging_jobs(directory):

@@ -32,7 +32,8 @@ def check_manifest(directory):
         {"file": path.name, "record_count": pq.read_metadata(path).num_rows, "size_bytes": path.stat().st_size}
         for path in sorted(directory.glob("part-[0-9]*"))
     ]
-    assert [{key: part[key] for key in part if key != "content_hash"} for part in manifest["parts"]] == actual_parts
+    hash_keys = ("content_hash", "version")  # The second is a bucket's ETag.
+    assert [{key: part[key] for key in part if key not in hash_keys} for part in manifest["parts"]] == actual_parts
     assert manifest["part_count"] == len(actual_parts)
     assert manifest["record_count"] == sum(part["record_count"] for part in actual_parts)
     return manifest
