@@ -66,6 +66,14 @@ struct PartReference {
   std::string job_id;
   uint32_t index = 0;
   uint64_t attempt_id = 0;  // Of an unreadable part; 0 for a part that was exported, and whose file is lost.
+  std::string export_id;    // If not empty, the leader ignores the reference once the job has another plan.
+};
+
+// The values of `--format` and `--addresses`.
+struct OutputEncoding {
+  std::string format;  // Empty if it is unknown.
+  std::string addresses;
+  bool operator==(const OutputEncoding&) const = default;
 };
 
 struct PartExchangeRequest {
@@ -78,6 +86,7 @@ struct PartExchangeRequest {
   // The get_listing_tag of the client's listings that have a layout. From those, the leader omits the members
   // that move_constant_members restores.
   std::set<std::string> listing_tags;
+  OutputEncoding encoding;  // In a client's first request. The batch's report then has it.
 };
 
 struct PartExchangeResponse {
@@ -114,7 +123,8 @@ std::string describe_unmatched_retractions(uint64_t count, const Json& examples)
 Json format_part_layout(const PartLayout& layout);
 PartLayout parse_part_layout(const Json& document);
 
-// Defined for PartListing, PartExchangeRequest, PartExchangeResponse, PublishRequest and PreviousExports.
+// Defined for PartListing, PartExchangeRequest, PartExchangeResponse, PublishRequest, PreviousExports and
+// OutputEncoding.
 template <class Message>
 Json format_export_message(const Message& message);
 // Absent members have their defaults. Throws kInvalidInput.

@@ -9,6 +9,7 @@
 
 #include "base/format.h"
 #include "base/hash.h"
+#include "client/export/store.h"
 #include "formats/export_layout.h"
 
 namespace tercet {
@@ -35,6 +36,15 @@ bool is_staging_name(const std::string& name) {
   return std::regex_match(name, pattern);
 }
 
+bool is_staging_directory(const Path& path) {
+  std::error_code error;
+  return is_staging_name(path.filename()) && !fs::exists(path / kExportLockName, error) &&
+         !fs::exists(path / kExportManifestName, error) &&
+         !std::ranges::any_of(fs::directory_iterator(path, error), [](const fs::directory_entry& entry) {
+           return is_staging_name(entry.path().filename());
+         });
+}
+
 void remove_staging_tree(const Path& staging) {
   std::error_code error;
   for (int attempt = 0; attempt < 3 && (attempt == 0 || error); ++attempt) fs::remove_all(staging, error);
@@ -58,6 +68,16 @@ Json read_manifest_in(const Path& directory) {
 
 std::string get_manifest_string(const Json& manifest, const std::string& name) {
   return manifest.contains(name) && manifest[name].is_string() ? manifest[name].get<std::string>() : "";
+}
+
+int64_t get_manifest_generation(const Json& manifest) {
+  int64_t generation = 0;
+  // Version 0.2.0 wrote only the second, which is a lower bound of the first.
+  for (const char* name : {"generation", "submit_unix_ms"}) {
+    if (manifest.contains(name) && manifest[name].is_number_integer())
+      generation = std::max(generation, manifest[name].get<int64_t>());
+  }
+  return generation;
 }
 
 std::string get_first_file(const Json& manifest) {
@@ -122,7 +142,7 @@ std::vector<std::string> list_kept_names(const Path& directory) {
   const std::set<std::string> level_names = read_level_names(directory);
   std::erase_if(names, [&](const std::string& name) {
     return name == kExportManifestName || is_marker_name(name) || is_part_or_hidden_name(name) ||
-           is_staging_name(name) ||
+           is_staging_directory(directory / name) ||
            (level_names.contains(get_level_name(name)) && is_partition_of_only_parts(directory / name));
   });
   return names;
