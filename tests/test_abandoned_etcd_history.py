@@ -2,7 +2,6 @@
 
 from support.cluster import wait_until
 from support.etcd import MEMBER_IDS
-from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
 from test_catalog_recovery import back_up_processes, roll_back_processes
 
@@ -12,7 +11,6 @@ def recover_cluster(cluster):
     return cluster.run_json("cluster", "recover")
 
 
-@mark_open_bug("a rebuild keeps the generation of an old etcd")
 def test_one_disk_of_an_abandoned_generation_loses_no_batch(start_cluster):
     cluster = start_cluster(coordinator_count=3)
     tables = [generate_rows(100, seed) for seed in range(3)]
@@ -33,8 +31,6 @@ def test_one_disk_of_an_abandoned_generation_loses_no_batch(start_cluster):
     cluster.run_command("totals", "t", "--run-id", "night")
 
     roll_back_processes(cluster, abandoned_backup)
-    recover_cluster(cluster)
+    assert not recover_cluster(cluster)["was_rebuilt"]
     assert_dataset_equals(cluster, "t", tables)
-    result = cluster.run_command("batch", "show", "night", expected_status=None)
-    with raise_as_bug():
-        assert result.returncode == 0, result.stderr
+    assert cluster.run_json("batch", "show", "night")["is_finished"]

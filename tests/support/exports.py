@@ -51,7 +51,8 @@ def check_manifest(directory):
         }
         for path in sorted(directory.glob("part-[0-9]*"))
     ]
-    assert manifest["parts"] == actual_parts
+    # `version` is a bucket's ETag, which a downloaded file does not have.
+    assert [{key: part[key] for key in part if key != "version"} for part in manifest["parts"]] == actual_parts
     assert manifest["part_count"] == len(actual_parts)
     assert manifest["record_count"] == sum(part["record_count"] for part in actual_parts)
     return manifest

@@ -1,13 +1,15 @@
 // Runs part tasks in this process or, for a distributed export, on the machines' exporter processes.
 #pragma once
 
+#include <atomic>
+
 #include "client/cluster_client.h"
 #include "client/export/service.h"
 #include "client/export/sites.h"
 
 namespace tercet {
 
-// All methods but apply_actions must be called on one thread.
+// All methods but apply_actions and report_missed_publication must be called on one thread.
 class ExportDispatcher {
  public:
   ExportDispatcher(ClusterClient& cluster, bool is_distributed);
@@ -36,6 +38,11 @@ class ExportDispatcher {
   // Applies one request to each site, in parallel. Throws kUnavailable if an exporter does not answer.
   void apply_actions(std::span<const DirectorySite> sites,
                      const std::function<ExportDirectoryRequest(const DirectorySite&)>& make_request);
+  // Grows whenever one of these methods omits an exporter, or gets no answer from it.
+  uint64_t get_absence_count() const { return absence_count_; }
+  // Makes the exporters of `machines` remove the exports below `generation` from the directory when they return.
+  void report_missed_publication(const ExportTarget& target, int64_t generation,
+                                 const std::vector<std::string>& machines);
 
  private:
   struct Exporter;
@@ -54,6 +61,7 @@ class ExportDispatcher {
   };
 
   Clock::time_point get_failure_time(const std::string& address) const;
+  Clock::time_point get_failure_time(const Exporter& exporter) const;
   Exporter* choose_exporter(const std::string& machine);
   // Returns the least busy exporter that sees the directory, or nullptr if only the client does.
   Exporter* find_site_exporter(const std::string& export_id, const std::string& directory_id);
@@ -62,7 +70,10 @@ class ExportDispatcher {
   void poll_exporter(Exporter& exporter, const std::stop_token& stop_token);
   void record_outcome(PartOutcome outcome);
   void renew_leases(const std::stop_token& stop_token);
+  // list_sites omits an exporter that has failed, until it answers one of these pings.
+  void probe_failed_exporters(const std::stop_token& stop_token);
 
+  ClusterClient& cluster_;
   RpcClient& rpc_client_;
   std::map<uint64_t, RunningTask> running_tasks_;
   std::map<std::string, Clock::time_point> failure_times_;  // The latest, by worker or exporter address.
@@ -73,8 +84,10 @@ class ExportDispatcher {
   std::vector<std::string> lease_owner_ids_;
   std::map<std::string, std::unique_ptr<Exporter>> exporters_;  // By machine.
   std::unique_ptr<PartPool> pool_;
+  std::atomic<uint64_t> absence_count_ = 0;
   std::jthread release_thread_;
   std::jthread lease_thread_;
+  std::jthread probe_thread_;
 };
 
 }  // namespace tercet
