@@ -1,13 +1,16 @@
 """Accepted jobs stay within the free disk space, and retries on a full disk do not use up the round budget."""
 
 import itertools
+import shutil
 
 import numpy as np
 import pytest
 from support.cluster import wait_until
 from support.commands import ingest_random_values, read_log, try_job
-from support.disks import fill_disk, limit_free_space, mount_small_disks, start_on_small_disks
-from support.storage import build_sort_job, generate_rows, ingest_rows, read_parts
+from support.data import build_table
+from support.disks import fill_disk, get_mounted_directory, limit_free_space, mount_small_disks, start_on_small_disks
+from support.storage import DAY_MS, SCHEMA, build_sort_job, generate_rows, ingest_rows, read_parts
+from test_freeing_full_disks import wait_for_collection
 
 TABLE = generate_rows(1_000_000, seed=2)
 VALUES = TABLE["value"].to_numpy()
@@ -84,6 +87,26 @@ def test_filtered_percentiles_are_checked_after_their_sample(cluster, free_bytes
         assert int(large["result"]["values"][0]) == int(VALUES.max())
 
 
+def keep_free_space(cluster, free_sizes):
+    """Leave `free_sizes`, by subdirectory, on each worker's disks, also if earlier files are still being deleted."""
+
+    def is_reported():
+        is_filled = True
+        for worker_id, (name, size) in itertools.product(cluster.list_process_ids("worker"), free_sizes.items()):
+            directory = get_mounted_directory(cluster, worker_id) / name
+            excess_bytes = shutil.disk_usage(directory).free - size
+            if excess_bytes > 32 << 10:
+                with (directory / "filler").open("ab") as file:  # A new file would let the worker report an empty disk.
+                    file.write(bytes(excess_bytes))
+                is_filled = False
+        workers = cluster.run_json("storage", "status")["workers"]
+        return is_filled and all(
+            abs(worker["free_disk_bytes"] - sum(free_sizes.values())) < 300_000 for worker in workers
+        )
+
+    wait_until(is_reported, "the workers report their free space")
+
+
 @pytest.mark.parametrize("has_added_disk", [False, True], ids=["equal_disks", "added_disk"])
 @pytest.mark.parametrize(
     "fields",
@@ -97,14 +120,45 @@ def test_an_accepted_shuffle_fits_on_several_disks(start_cluster, tmp_path, fiel
         ingest_random_values(cluster, "t", 500_000, seed=seed)
     cluster.wait_until_healthy()
 
-    def try_fill_disks():  # The first disk alone is too small, and so is an equal share of each.
-        for worker_id, index in itertools.product(cluster.list_process_ids("worker"), range(8)):
-            fill_disk(cluster, worker_id, (5 if index else 40) << 20, f"disk-{index}")
-        return all(worker["free_disk_bytes"] < 80 << 20 for worker in cluster.run_json("storage", "status")["workers"])
-
-    if has_added_disk:
+    if has_added_disk:  # The first disk alone is too small, and so is an equal share of each.
         cluster.run_command("dataset", "compact", "t")
-        wait_until(try_fill_disks, "the workers report their free space")
+        keep_free_space(cluster, {f"disk-{index}": (5 if index else 40) << 20 for index in range(8)})
     report = try_job(cluster, fields | {"dataset": "t"}, "--output", tmp_path / "output", stall_timeout_seconds=10)
     assert report["state"] == "succeeded", report["error"]
     assert not any("No space left" in read_log(cluster, name) for name in ("coordinator-0", "worker-0", "worker-1"))
+
+
+@pytest.mark.parametrize(
+    ("has_summaries", "free_bytes", "expected_state"),
+    [
+        (False, 7_700_000, "refused"),  # The shuffle fits, but not the spills.
+        (False, 16 << 20, "succeeded"),
+        (True, 2_200_000, "refused"),  # The summaries need no shuffle, but their rows spill.
+        (True, 7_700_000, "succeeded"),
+    ],
+)
+def test_an_incremental_grouped_job_succeeds_or_is_refused(start_cluster, has_summaries, free_bytes, expected_state):
+    cluster = start_on_small_disks(start_cluster, 2, 96 << 20, memory="32MiB")
+    random = np.random.default_rng(1)
+    values = []
+
+    def ingest_day(row_count):
+        values.append(random.integers(0, 2**63, row_count))
+        table = build_table(SCHEMA, {"time": np.full(row_count, len(values) * DAY_MS), "value": values[-1]})
+        ingest_rows(cluster, "t", table)
+        cluster.wait_until_healthy()
+
+    job = {"kind": "totals", "dataset": "t", "group_by": ["value"], "order_by": "count", "limit": 1}
+    job["where"] = "value > 1000"  # Without a filter, the worst case of the shuffle refuses it first.
+    ingest_day(900_000)  # A job with over a million groups keeps no summaries.
+    cluster.run_command("dataset", "compact", "t")
+    wait_for_collection(cluster)
+    if has_summaries:
+        assert try_job(cluster, job, incremental=True)["state"] == "succeeded"
+        ingest_day(1000)
+    keep_free_space(cluster, {"": free_bytes})
+    report = try_job(cluster, job, incremental=True, stall_timeout_seconds=10)
+    assert report["state"] == expected_state, report["error"]
+    if expected_state == "succeeded":
+        assert report["reuse"]["reused_record_count"] == (900_000 if has_summaries else 0)
+        assert report["result"]["rows"] == [{"value": np.concatenate(values).min(), "count": 1}]

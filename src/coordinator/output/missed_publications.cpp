@@ -46,9 +46,10 @@ MissedPublicationTable::MissedPublicationTable(const ProcessConfig& config, Meta
     add_publication(publication, {std::from_range, reader.read_strings("machines")});
     return Json::object();
   });
-  rpc_server.add_handler<ListMissedPublicationsRequest>(
-      HandlerKind::kInline,
-      [this](auto request, ByteSpan, Responder responder) { responder.send_response(list_publications(request.machine)); });
+  rpc_server.add_handler<ListMissedPublicationsRequest>(HandlerKind::kInline,
+                                                        [this](auto request, ByteSpan, Responder responder) {
+                                                          responder.send_response(list_publications(request.machine));
+                                                        });
   rpc_server.add_handler<ConfirmMissedPublicationsRequest>(
       HandlerKind::kBlocking, [this](auto request, ByteSpan, Responder responder) {
         confirm_publications(request);

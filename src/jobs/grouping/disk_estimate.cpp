@@ -2,6 +2,7 @@
 #include <bit>
 #include <cmath>
 
+#include "base/failpoint.h"
 #include "jobs/grouping/grouping_plan.h"
 #include "sort/external_sorter.h"
 
@@ -27,6 +28,12 @@ double estimate_spill_bytes(const GroupingPlan& plan, const GroupRound& round, c
   return run_bytes * std::min(plan.disk_model.slot_count / task_count, 1.0);
 }
 
+GroupSizes scale_rows(GroupSizes sizes, double share) {
+  sizes.row_count *= share;
+  sizes.shuffle_bytes *= share;
+  return sizes;
+}
+
 double estimate_percentile_bytes(const GroupingSpec& spec, const GroupSizes& sizes) {
   double bit_count = 0;
   for (const WordBounds bounds : spec.item_bounds) bit_count += std::bit_width(bounds.maximum - bounds.minimum);
@@ -38,8 +45,8 @@ double estimate_percentile_bytes(const GroupingSpec& spec, const GroupSizes& siz
 
 }  // namespace
 
-DiskDemand estimate_disk_demand(const GroupingPlan& plan, const GroupSizes& sizes) {
-  if (sizes.group_count == 0) return {.scratch_bytes = sizes.shuffle_bytes};
+DiskDemand estimate_disk_demand(const GroupingPlan& plan, const GroupSizes& sizes, double scanned_share) {
+  if (sizes.group_count == 0) return {.scratch_bytes = sizes.shuffle_bytes * scanned_share};
   const double bytes_per_group = sizes.group_bytes / sizes.group_count;
   double shuffle_bytes = 0;
   double spill_bytes = 0;
@@ -47,8 +54,16 @@ DiskDemand estimate_disk_demand(const GroupingPlan& plan, const GroupSizes& size
   for (const GroupRound& round : plan.rounds) {
     input.row_count = std::min(input.row_count, round.input_row_count);
     if (&round != &plan.rounds.front()) input.shuffle_bytes = input.row_count * bytes_per_group;
-    shuffle_bytes += input.shuffle_bytes;
-    spill_bytes = std::max(spill_bytes, estimate_spill_bytes(plan, round, input));
+    if (round.parameters.kept) {
+      // One sorter takes the scanned rows, and another those and the summaries, which have each group at least once.
+      const GroupSizes scanned = scale_rows(input, scanned_share);
+      const GroupSizes merged = scale_rows(input, std::clamp(sizes.group_count / input.row_count, scanned_share, 1.0));
+      shuffle_bytes += scanned.shuffle_bytes;
+      spill_bytes = estimate_spill_bytes(plan, round, scanned) + estimate_spill_bytes(plan, round, merged);
+    } else {
+      shuffle_bytes += input.shuffle_bytes;
+      spill_bytes = std::max(spill_bytes, estimate_spill_bytes(plan, round, input));
+    }
     // A task passes on each group of which it has rows.
     input.row_count =
         std::min(input.row_count, sizes.group_count * (round.parameters.has_whole_groups ? 1 : round.task_count));
@@ -56,6 +71,14 @@ DiskDemand estimate_disk_demand(const GroupingPlan& plan, const GroupSizes& size
   const double part_bytes = std::min(sizes.group_count, plan.disk_model.max_output_row_count) * bytes_per_group +
                             estimate_percentile_bytes(plan.job.spec, sizes);
   return {.scratch_bytes = shuffle_bytes + spill_bytes, .output_bytes = plan.disk_model.retained_ratio * part_bytes};
+}
+
+bool needs_size_probe(const GroupingPlan& plan, double scanned_share) {
+  if (evaluate_failpoint("grouping.force_probe")) return true;
+  const GroupDiskModel& model = plan.disk_model;
+  const DiskDemand demand = estimate_disk_demand(plan, model.max_sizes, scanned_share);
+  return std::ranges::any_of(plan.rounds, &GroupRound::is_full_shuffle) &&
+         demand.scratch_bytes + static_cast<double>(model.job_count) * demand.output_bytes > model.free_bytes;
 }
 
 }  // namespace tercet

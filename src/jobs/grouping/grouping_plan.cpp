@@ -22,8 +22,9 @@ StageSpec encode_stage(const PlannedStage<Parameters>& planned) {
   return stage;
 }
 
-// Reserves the job's disk space. Returns false if the job has ended before that.
-bool run_probe(PlanContext& context, GroupProbe& probe, GroupingPlan& plan) {
+// Reserves the job's disk space for the `scanned_share` of its records that no summary covers. Returns false if the job
+// has ended before that.
+bool run_probe(PlanContext& context, GroupProbe& probe, GroupingPlan& plan, double scanned_share) {
   const JobIndex job = plan.job.spec.job;
   const StageId shuffle = context.define_scan(plan_scan_probe(encode_stage(plan.scan)));
   const StageId sample = probe.round.parameters.input = context.define_scan(encode_stage(probe.scan));
@@ -51,7 +52,7 @@ bool run_probe(PlanContext& context, GroupProbe& probe, GroupingPlan& plan) {
       .group_count = row_count / probe.sample_rate,
       .group_bytes = group_bytes,
       .item_bytes = std::max(static_cast<double>(report.scan_bytes) - group_bytes, 0.0)};
-  context.reserve_disk_space(job, estimate_disk_demand(plan, sizes));
+  context.reserve_disk_space(job, estimate_disk_demand(plan, sizes, scanned_share));
   return true;
 }
 
@@ -208,17 +209,42 @@ std::optional<std::vector<Bytes>> run_round(PlanContext& context, GroupingPlan& 
   return context.wait_for_round(stage);
 }
 
-std::optional<std::vector<Bytes>> run_incremental_round(PlanContext& context, GroupingPlan& plan, StageId& stage) {
-  constexpr std::array<uint32_t, 1> kDemandIndexes = {0};
+// The summaries of an incremental job.
+struct GroupReuse {
+  SummaryPlanner summaries;
+  std::optional<SummaryRound> next_round;  // Set if it was planned before the probe.
+};
+
+SummaryRound plan_summary_round(const GroupingPlan& plan, SummaryPlanner& summaries) {
   SummaryDemand demand{.job = &plan.incremental_job.value(), .kernel_version = kKeptGroupsVersion};
   demand.content_hash = hash_job_fields(plan.schema, *demand.job);
   for (const Limb& limb : plan.scan.parameters.source.limbs)
     demand.content_hash = mix_bits(demand.content_hash) + limb.shift;
+  return summaries.plan_round({demand});
+}
+
+// A probe also scans the records that summaries cover, so it runs only if the others may not fit.
+bool check_disk_space(PlanContext& context, GroupProbe& probe, GroupingPlan& plan, std::optional<GroupReuse>& reuse) {
+  if (!reuse) return run_probe(context, probe, plan, 1);
+  const SummaryRound& round = reuse->next_round.emplace(plan_summary_round(plan, reuse->summaries));
+  double record_count = 0;
+  for (const uint32_t slice_index : round.get_series(0).slice_indexes)
+    record_count += round.estimate_record_count(slice_index);
+  const double scanned_share = std::min(record_count / plan.disk_model.record_count, 1.0);
+  if (needs_size_probe(plan, scanned_share)) return run_probe(context, probe, plan, scanned_share);
+  plan.probe.reset();
+  return true;
+}
+
+std::optional<std::vector<Bytes>> run_incremental_round(PlanContext& context, GroupingPlan& plan, GroupReuse& reuse,
+                                                        StageId& stage) {
+  constexpr std::array<uint32_t, 1> kDemandIndexes = {0};
   GroupRound& round = plan.rounds.front();
   const bool is_full_shuffle = round.is_full_shuffle;
-  SummaryPlanner summaries(context);
+  auto& [summaries, next_round] = reuse;
   for (bool is_repetition = false;; is_repetition = true) {
-    SummaryRound summary_round = summaries.plan_round({demand});
+    SummaryRound summary_round =
+        next_round && !is_repetition ? std::move(*next_round) : plan_summary_round(plan, summaries);
     summary_round.set_partition_count(0, round.task_count);
     StageSpec scan = encode_stage(plan.scan);
     summary_round.restrict_scan(scan, kDemandIndexes);
@@ -237,8 +263,9 @@ std::optional<std::vector<Bytes>> run_incremental_round(PlanContext& context, Gr
   }
 }
 
-std::optional<std::vector<Bytes>> run_first_round(PlanContext& context, GroupingPlan& plan, StageId& stage) {
-  if (plan.incremental_job) return run_incremental_round(context, plan, stage);
+std::optional<std::vector<Bytes>> run_first_round(PlanContext& context, GroupingPlan& plan,
+                                                  std::optional<GroupReuse>& reuse, StageId& stage) {
+  if (plan.incremental_job) return run_incremental_round(context, plan, reuse.value(), stage);
   stage = context.define_scan(encode_stage(plan.scan));
   if (plan.scan.parameters.output.split && !run_pieces_round(context, plan, stage)) return std::nullopt;
   return run_round(context, plan, plan.rounds.front(), stage);
@@ -248,13 +275,16 @@ std::optional<std::vector<Bytes>> run_first_round(PlanContext& context, Grouping
 
 void run_grouping_plan(PlanContext& context, GroupingPlan plan) {
   const JobIndex job = plan.job.spec.job;
-  if (plan.probe && !run_probe(context, *plan.probe, plan)) return;
+  std::optional<GroupReuse> reuse;
+  if (plan.incremental_job) reuse.emplace(SummaryPlanner(context));
+  if (plan.probe && !check_disk_space(context, *plan.probe, plan, reuse)) return;
   if (plan.sample && !plan.samples_in_first_round && !run_sample(context, *plan.sample, plan)) return;
   StageId stage = 0;
   GroupReport report;
   for (GroupRound& round : plan.rounds) {
     const bool is_first = &round == &plan.rounds.front();
-    const auto reports = is_first ? run_first_round(context, plan, stage) : run_round(context, plan, round, stage);
+    const auto reports =
+        is_first ? run_first_round(context, plan, reuse, stage) : run_round(context, plan, round, stage);
     if (!reports) return;
     report = merge_reports(*reports);
     if (is_first) context.record_selected_count(job, report.net_record_count);

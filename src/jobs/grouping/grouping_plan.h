@@ -49,6 +49,10 @@ struct GroupDiskModel {
   uint32_t slot_count = 1;    // The tasks that the cluster runs at once.
   double retained_ratio = 0;  // The disk space of the job's output, relative to the size of its parts.
   double max_output_row_count = 0;
+  double record_count = 1;  // That the job covers.
+  GroupSizes max_sizes;
+  double free_bytes = 0;
+  size_t job_count = 1;  // Each can have as large an output.
 };
 
 struct GroupingPlan {
@@ -66,7 +70,10 @@ struct GroupingPlan {
   std::optional<JobSpec> incremental_job;  // Set if the first round uses summaries. It names them.
 };
 
-DiskDemand estimate_disk_demand(const GroupingPlan& plan, const GroupSizes& sizes);
+// `scanned_share` is the share of the records that no summary covers.
+DiskDemand estimate_disk_demand(const GroupingPlan& plan, const GroupSizes& sizes, double scanned_share);
+// Returns whether the job's worst case exceeds the free space.
+bool needs_size_probe(const GroupingPlan& plan, double scanned_share);
 
 void run_grouping_plan(PlanContext& context, GroupingPlan plan);
 

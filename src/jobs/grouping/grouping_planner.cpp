@@ -114,17 +114,17 @@ class GroupingPlanner {
   }
 
   // Adds a probe unless the job's worst case fits the disks, beside as large an output of each of `job_count` jobs.
-  void add_probe(const JobEstimate& estimate, size_t job_count) {
-    if (plan_.incremental_job) return;  // A probe would scan the days that its summaries cover.
+  void add_probe(size_t job_count) {
     const double free_bytes = get_free_disk_bytes(cluster_);
     plan_.disk_model = {
         .slot_count = slot_count_,
         .retained_ratio = plan_.job.has_parts ? estimate_retained_bytes(1, cluster_) : 0,
-        .max_output_row_count = spec_.limit ? estimate_prefix_count() * spec_.limit->row_count : record_count_};
-    const DiskDemand demand = estimate_disk_demand(plan_, estimate_max_sizes());
-    const bool fits = estimate.full_shuffle_count == 0 ||
-                      demand.scratch_bytes + static_cast<double>(job_count) * demand.output_bytes <= free_bytes;
-    if (fits && !evaluate_failpoint("grouping.force_probe")) return;
+        .max_output_row_count = spec_.limit ? estimate_prefix_count() * spec_.limit->row_count : record_count_,
+        .record_count = record_count_,
+        .max_sizes = estimate_max_sizes(),
+        .free_bytes = free_bytes,
+        .job_count = job_count};
+    if (!needs_size_probe(plan_, 1)) return;
     const double row_count = std::min(1 + kMaxProbeDiskShare * free_bytes / get_row_bytes(false),
                                       std::min(kMinSampledRowCount, record_count_ / 2));
     const double rate = row_count / record_count_;
@@ -499,7 +499,7 @@ std::pair<PlanningResult, size_t> plan_with_disk_share(std::span<const JobSpec> 
         if (estimate.refusal_reason.empty()) break;
       }
       if (!estimate.refusal_reason.empty()) continue;
-      planner.value().add_probe(estimate, jobs.size());
+      planner.value().add_probe(jobs.size());
       GroupingPlan plan = planner.value().take_plan();
       third_shuffle_count += plan.samples_in_first_round ? 1 : 0;
       result.plans.push_back(
