@@ -101,14 +101,14 @@ def test_a_merge_that_loses_a_rack_leaves_the_headroom(start_cluster):
     assert count_records(cluster, "t") == ingest_count * 300_000
 
 
-def ingest_customers(cluster, row_count):
+def ingest_customers(cluster, row_count, dataset="t"):
     """Store records of 9 bytes, and return how many are not of customer 7. Each segment has all 100 customers."""
     random = np.random.default_rng(1)
     columns = {
         "value": random.integers(0, 2**64, row_count, np.uint64),
         "customer": random.integers(0, 100, row_count, np.uint8),
     }
-    cluster.ingest_table("t", pa.table(columns), {"value": "u64", "customer": "u8"})
+    cluster.ingest_table(dataset, pa.table(columns), {"value": "u64", "customer": "u8"})
     cluster.wait_until_healthy()
     return np.count_nonzero(columns["customer"] != 7)
 
@@ -148,31 +148,44 @@ def test_a_small_deletion_succeeds_beside_a_held_snapshot_within_the_headroom(st
     assert count_records(cluster, "t") == kept_count
 
 
-def test_one_full_disk_blocks_no_compaction(start_cluster):
+@pytest.mark.parametrize("free_bytes", [100_000, 1_200_000], ids=["full", "above_the_reserve"])
+def test_one_full_disk_blocks_no_change(start_cluster, free_bytes):
     cluster = start_on_small_disks(start_cluster, 3, 48 << 20)
     for seed in range(8):
         ingest_random_values(cluster, "t", 1000, seed=seed)
-    cluster.wait_until_healthy()
-    fill_disk(cluster, "worker-2", 100_000)
+    kept_count = ingest_customers(cluster, 200_000, "large")
+    fill_disk(cluster, "worker-2", free_bytes)
     wait_until(lambda: are_free_sizes_reported(cluster), "the leader knows the full disk")
     group_count = len(list_groups(cluster))
     cluster.run_command("dataset", "compact", "t")
     assert len(list_groups(cluster)) < group_count
-    cluster.run_command("dataset", "compact", "t", "--net")
     assert count_records(cluster, "t") == 8000
+    job = {"kind": "sort", "dataset": "large", "key": ["value"], "rounds": 1}
+    assert try_job(cluster, job)["state"] == "refused"  # It holds a snapshot.
+    cluster.run_command("dataset", "delete", "large", "--where", "customer = 7")
+    cluster.run_command("dataset", "compact", "large", "--net")
+    assert count_records(cluster, "large") == kept_count
+
+
+def test_a_small_stored_output_gets_its_third_copy_within_the_headroom(start_cluster):
+    cluster = start_on_small_disks(start_cluster, 3, 48 << 20)
+    ingest_random_values(cluster, "small", 1000)
+    ingest_customers(cluster, 4_000_000)
+    limit_free_space(cluster, 3 << 20)
+    assert try_job(cluster, {"kind": "sort", "dataset": "small", "key": ["value"]})["state"] == "succeeded"
+    cluster.wait_until_healthy()
 
 
 @pytest.mark.parametrize(
     ("row_count", "expected_error"),
-    [(1_650_000, ""), (2_150_000, "keeps free for ingests"), (3_500_000, "the stored output")],
+    [(1_650_000, ""), (2_550_000, "keeps free for ingests"), (3_500_000, "the stored output")],
     ids=["fits", "import_too_large", "sort_too_large"],
 )
-def test_a_net_compaction_leaves_the_headroom(start_cluster, row_count, expected_error):
+def test_a_net_compaction_leaves_space_for_ingests(start_cluster, row_count, expected_error):
     cluster = start_on_small_disks(start_cluster, 3, 48 << 20)
     ingest_customers(cluster, row_count)
     wait_until(lambda: are_free_sizes_reported(cluster), "the leader can plan the sort for the free space")
-    with check_headroom(cluster):
-        result = run_beside_ingests(cluster, "compact", "t", "--net", expected_status=1 if expected_error else 0)
+    result = run_beside_ingests(cluster, "compact", "t", "--net", expected_status=1 if expected_error else 0)
     assert expected_error in result.stderr
     assert count_records(cluster, "t") == row_count
 

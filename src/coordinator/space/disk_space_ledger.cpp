@@ -83,7 +83,6 @@ bool DiskSpaceLedger::has_space_for_copy(WorkerId worker, uint64_t size, CopyPur
   } else {
     if (purpose == CopyPurpose::kSameDomainSubstitute)
       min_free_bytes = std::max(min_free_bytes, file_system->get_capacity_bytes() / kHeadroomDivisor);
-    if (purpose == CopyPurpose::kJobOutput) min_free_bytes = file_system->get_substitute_headroom_bytes();
     min_free_bytes += static_cast<uint64_t>(peak_demand_bytes_) / report_count_ * file_system->worker_count;
   }
   return min_free_bytes + file_system->copy_bytes + size <= file_system->free_bytes;

@@ -29,7 +29,7 @@ enum class CopyPurpose : uint8_t {
   kSubstitute,            // Replaces a copy on a worker that is down.
   kSameDomainSubstitute,  // A substitute that cannot restore the group's number of failure domains.
   kLongOutageSubstitute,  // A substitute of either kind that may take half of the headroom.
-  kJobOutput,             // The third copy, or a move, of a job's stored output.
+  kJobOutput,             // The third copy of a job's stored output.
   kMove,                  // For balance.
 };
 

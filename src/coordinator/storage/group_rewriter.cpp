@@ -12,6 +12,8 @@ constexpr Duration kProgressTimeout = 60s;
 constexpr Duration kFullDiskTimeout = 5s;
 // The reservations of finished steps end within this time.
 constexpr Duration kBookingTimeout = DiskSpaceLedger::kReportDelay + 2s;
+// Bounds the search for workers with space, which a blocked step repeats in each poll.
+constexpr size_t kMaxSkippedWorkerCount = 8;
 constexpr size_t kRunningStepsPerWorker = 4;
 constexpr Duration kPollInterval = 10ms;
 constexpr size_t kStepsPerPollInterval = 500;
@@ -173,16 +175,31 @@ WorkerSizes GroupRewriter::estimate_remaining_writes(const Step& step) {
   } else {
     return {};
   }
-  WorkerList targets = holders;
-  // A full worker is a writer only as the last choice, and the commit waits for no further copy on one.
-  for (const bool is_selective : {true, false}) {
-    const auto is_usable = [&](const StorageWorker& worker) {
-      return worker.is_keeping_copies() && !replicas.is_backing_off(worker) &&
-             (!is_selective || worker.has_free_space());
-    };
-    const size_t count = is_selective ? step.placement.replica_count : kAcknowledgedCopyCount;
-    targets = replicas.choose_workers(step.placement.copyset_index, {}, count, is_usable, targets);
+  const auto choose_targets = [&](const ReplicaMap::WorkerPredicate& has_space) {
+    WorkerList targets = holders;
+    // A full worker is a writer only as the last choice, and the commit waits for no further copy on one.
+    for (const bool is_selective : {true, false}) {
+      const auto is_usable = [&](const StorageWorker& worker) {
+        return worker.is_keeping_copies() && !replicas.is_backing_off(worker) &&
+               (!is_selective || worker.has_free_space()) && has_space(worker);
+      };
+      const size_t count = is_selective ? step.placement.replica_count : kAcknowledgedCopyCount;
+      targets = replicas.choose_workers(step.placement.copyset_index, {}, count, is_usable, targets);
+    }
+    return targets;
+  };
+  WorkerList targets;
+  // Like an ingest, a change needs space only in two domains: its segments go elsewhere once a worker is full.
+  if (!step.is_merge && std::holds_alternative<RewriteTask>(step.task)) {
+    size_t skipped_count = 0;
+    targets = choose_targets([&](const StorageWorker& worker) {
+      return step.booked_sizes.contains(worker.id) ||
+             !services_.disk_space.find_worker_without_space({{worker.id, size}}, limits_) ||
+             ++skipped_count > kMaxSkippedWorkerCount;
+    });
   }
+  if (replicas.count_distinct(targets, &StorageWorker::domain, &StorageWorker::is_up) < kAcknowledgedCopyCount)
+    targets = choose_targets([](const StorageWorker&) { return true; });
   for (const WorkerId target : targets | std::views::drop(holders.size())) sizes[target] = size;
   return sizes;
 }

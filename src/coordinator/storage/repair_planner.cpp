@@ -70,8 +70,8 @@ CopyPurpose RepairPlanner::get_copy_purpose(GroupId id, const GroupState& group,
       return CopyPurpose::kLongOutageSubstitute;
     return is_domain_lost ? CopyPurpose::kSameDomainSubstitute : CopyPurpose::kSubstitute;
   }
-  if (JobOutputStore::is_output_upload(get_upload_id(id))) return CopyPurpose::kJobOutput;
-  return is_move ? CopyPurpose::kMove : CopyPurpose::kRequired;
+  if (is_move) return CopyPurpose::kMove;
+  return JobOutputStore::is_output_upload(get_upload_id(id)) ? CopyPurpose::kJobOutput : CopyPurpose::kRequired;
 }
 
 bool RepairPlanner::check_copy_space(GroupId id, const GroupState& group, WorkerId target, bool is_move) {
@@ -218,6 +218,10 @@ bool RepairPlanner::converge_on_copyset(GroupId id, GroupState& group) {
             std::ranges::contains(copysets[copyset_index], worker.id, &CopysetSlot::worker));
   };
   const bool is_move = replicas_.is_replicated(group, is_keeper);
+  // A net sort's output is about to be deleted, and its import needs the space that a move would take.
+  const bool is_net_output =
+      JobOutputStore::is_output_upload(get_upload_id(id)) && group.placement.replica_count == kAcknowledgedCopyCount;
+  if (is_move && is_net_output) return true;
   bool is_provisional = false;  // A preferred worker is up, but cannot take its copy now.
   size_t skipped_count = 0;
   const auto is_usable = [&](const StorageWorker& worker) {

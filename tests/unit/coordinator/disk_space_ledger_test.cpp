@@ -29,9 +29,9 @@ TEST(DiskSpaceLedgerTest, EachPurposeLeavesItsHeadroom) {
   EXPECT_TRUE(ledger.has_space_for_copy(0, 400, CopyPurpose::kRequired));
 
   ledger.set_output_demand({}, kStartTime + DiskSpaceLedger::kReportDelay);
-  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kJobOutput), 400 - 100 - 40);
+  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kJobOutput), 400 - 20 - 40);
   ledger.set_output_demand({}, kStartTime + 2 * DiskSpaceLedger::kReportDelay);
-  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kJobOutput), 400 - 100);
+  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kJobOutput), 400 - 20);
 }
 
 // Returns the most that each of workers 0 and 1 can write.
