@@ -108,7 +108,8 @@ std::map<WorkerId, SummaryHost> SummaryIndex::list_hosts() const {
   for (const WorkerInfo& worker : membership_.list_workers()) {
     const bool is_expected = worker.state_time <= start_time_ && Clock::now() - start_time_ < kContactTimeout &&
                              worker.inherited_down_duration == 0ms;
-    if (worker.state == WorkerState::kDown && !is_expected) continue;
+    // Scanning a day again is faster than moving its summary over a slow link.
+    if ((worker.state == WorkerState::kDown && !is_expected) || worker.has_slow_link) continue;
     const WorkerDescription& description = worker.description;
     hosts[description.id] = {
         .address = description.address,
