@@ -297,20 +297,10 @@ def test_a_crash_before_the_last_merge_repeats_only_the_lost_tasks(start_cluster
     assert net_round["retry_bytes"] < net_round["bytes_sent"] / 2
 
 
-def test_a_net_compaction_keeps_the_isolated_devices_of_a_link_log(start_cluster):
+def test_only_a_folding_keeps_cancelled_pairs(start_cluster):
     cluster = start_cluster(2)
-    cancelled_events = 3 * [(0, 1, 2, 1), (0, 1, 2, -1)]
-    ingest_links(cluster, "links", [*cancelled_events, (0, 3, 4, 1), (0, 3, 4, 1), (0, 3, 4, -1), (1, 4, 5, 1)])
-    jobs = [
-        {"name": name, "kind": "components", "dataset": "links", "where": where}
-        for name, where in (("all", "src_device > 0"), ("first-day", "time < '1970-01-02'"))
-    ]
-    expected = [report["result"] for report in cluster.run_batch(jobs)["jobs"]]
-    assert [result["isolated_device_count"] for result in expected] == [2, 2]
-    assert cluster.run_json("dataset", "compact", "links", "--net")["removed_record_count"] == 6
-    assert [report["result"] for report in cluster.run_batch(jobs)["jobs"]] == expected
-
-    job = {"name": "net", "kind": "sort", "dataset": "links", "key": ["time"], "net": True}
+    ingest_links(cluster, "links", [(0, 1, 2, 1), (0, 1, 2, -1), (0, 3, 4, 1), (1, 4, 5, 1)])
+    job = {"name": "net", "kind": "sort", "dataset": "links", "key": ["time"], "net": True, "net_by": "columns"}
     assert cluster.run_batch([job])["jobs"][0]["result"]["record_count"] == 2
     manifest_path = cluster.write_json({"jobs": [job | {"keep_last_pair": True}]})
     (report,) = cluster.run_json("run", manifest_path, expected_status=None)["jobs"]

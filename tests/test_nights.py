@@ -16,20 +16,14 @@ from support.data import REPOSITORY_DIRECTORY, generate_flows, generate_links, s
 from support.etcd import EtcdHistory, encode_text
 from support.storage import configure_storage, wait_for_copies
 
-from bench.oracle import FLOW_SCHEMA
+from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
 
 NIGHT_COUNT = int(os.environ.get("TERCET_NIGHT_COUNT", "30"))
 FIRST_DAY = datetime.datetime(2026, 1, 5, tzinfo=datetime.UTC)  # The day of generate_flows.
 KEPT_DAY_COUNT = 3
 JOBS = json.loads((REPOSITORY_DIRECTORY / "examples/demo.json").read_text())["jobs"]
-# A link log would keep a pair for each link of every night, since its devices count as isolated.
-EDGE_SCHEMA = {"left": "u64", "right": "u64"}
 REFUSED_JOB = JOBS[0] | {"name": "refused", "rounds": 1}
 FAULTS = ["kill_worker", "kill_ingest", "pause_worker", "kill_metadata", "empty_disk", "refused_job"]
-
-
-def generate_edges(night):
-    return generate_links(seed=night).rename_columns({"src_device": "left", "dst_device": "right"})
 
 
 def ingest_night(cluster, night, fault):
@@ -44,9 +38,9 @@ def ingest_night(cluster, night, fault):
         cluster.wait_for_failpoint(path)
         process.kill()
     cluster.ingest_table("flows", flows, FLOW_SCHEMA, "--batch-id", night)
-    links = generate_edges(night)
+    links = generate_links(seed=night)
     if night > 0:
-        cluster.ingest_table("links", generate_edges(night - 1), EDGE_SCHEMA, "--retract")
+        cluster.ingest_table("links", generate_links(seed=night - 1), EDGE_SCHEMA, "--retract")
     cluster.ingest_table("links", links, EDGE_SCHEMA)
     return links
 

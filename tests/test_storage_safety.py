@@ -200,8 +200,8 @@ def test_link_log_keeps_a_late_event_below_its_watermark(cluster):
 @pytest.mark.parametrize("first_column", ["src_device", "time"])
 def test_a_folded_link_log_can_be_netted(cluster, first_column):
     dataset, schema = f"folded-{first_column}", {first_column: LINK_SCHEMA[first_column]} | LINK_SCHEMA
-    columns = {"src_device": [1] + 4 * [3], "dst_device": [2] + 4 * [4], "time": [0] + 4 * [9 * DAY_MS]}
-    cluster.ingest_table(dataset, build_table(schema, columns, [1, 1, -1, 1, -1]), schema)  # One pair stays.
+    columns = {"src_device": [1, 3, 3], "dst_device": [2, 4, 4], "time": [0, 9 * DAY_MS, 9 * DAY_MS]}
+    cluster.ingest_table(dataset, build_table(schema, columns, [1, 1, -1]), schema)
     expire_before(cluster, dataset, 5)
     assert cluster.run_json("dataset", "compact", dataset, "--net")["removed_record_count"] == 2
     result = cluster.run_command("totals", dataset, "--group-by", "src_device,dst_device", "--output", "-")

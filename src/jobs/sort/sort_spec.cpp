@@ -7,7 +7,6 @@
 #include "jobs/word_bounds.h"
 #include "planning/job_kind.h"
 #include "record/filter_graph.h"
-#include "record/link_log.h"
 
 namespace tercet {
 namespace {
@@ -149,13 +148,13 @@ SortJob parse_sort_job(const JobSpec& job, const DatasetProfile& dataset) {
   const std::vector<size_t> output_columns =
       reader.has_field("columns") ? read_columns(reader, "columns", schema) : all_columns;
   SortSpec spec{.is_net = reader.read_boolean("net", false)};
+  const bool is_net_by_columns = read_net_by_columns(reader, spec.is_net);
   const SortOutput output{.job = job.index,
                           .where = job.where,
                           .unmatched_policy = read_unmatched_policy(reader, spec.is_net),
-                          .keeps_last_pair = job.replaces_records && is_link_log(schema),
+                          .keeps_last_pair = job.replaces_records && is_net_by_columns,
                           .has_rank = reader.read_boolean("rank_column", false)};
   spec.outputs = {output};
-  const bool is_net_by_columns = read_net_by_columns(reader, spec.is_net);
   PartLayout layout{.has_rank = output.has_rank};
   read_partition_terms(reader, job.tables, dataset, is_net_by_columns ? output_columns : all_columns, spec, layout);
   check_input(!output.has_rank || spec.partition_words.empty(),

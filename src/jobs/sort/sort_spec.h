@@ -13,7 +13,7 @@ struct SortOutput {
   JobIndex job = 0;
   std::string where;
   UnmatchedPolicy unmatched_policy = UnmatchedPolicy::kFail;
-  // See RetractionCanceller. Set if the output replaces a link log's records, whose devices still count as isolated.
+  // See RetractionCanceller. Set for the folding of a link log, whose devices still count as isolated.
   bool keeps_last_pair = false;
   bool has_rank = false;
 };
