@@ -11,11 +11,25 @@ If the abandoned history has its own checkpoint, removing the disks again does n
 a worker's disks by generation and index, without comparing their histories. One later disk thus outranks all restored ones,
 and `describe_history` copies its records over theirs.
 
-**Test.** `open_operations_finds: disks_from_after_a_backup_do_not_replace_the_restored_history`.
-
 **Failed attempt.** Commit d209a28f stored on each disk when a leader had last begun to write to it, and set aside the records of a disk that had missed
 that but was ahead. The disk history tester (a model) then lost acknowledged ingests silently in six ways, such as
 [late disks after the loss of etcd](empty-catalog-supersedes-late-disks.md). That is worse than this bug, which stops the leader first, so it is reverted.
-A worker cannot tell a deliberate restore from an accidental rollback. The next attempt should have the restore itself start a new generation.
+A worker cannot tell a deliberate restore from an accidental rollback.
 
-**Open.**
+**Rejected on paper.** A new generation at the restore would discard its batches and stored output, and silently supersede the disks of an accidental rollback.
+
+**Partial fix.** The workers stay as they are, and the choice is the operator's, as after a [forced start](recovery-reverts-forced-start.md). Recovery took changes that no
+worker has for unacknowledged. If every worker runs, it now asks the coordinators, whose position files show that they were acknowledged. It then refuses without
+`--force`, keeps the catalog with it, and says how to keep the other history.
+
+**Cost.** The leader still stops until `cluster recover`, which discards the batches.
+
+**Tests.** `test_later_disks.py`. Its first test failed without the fix.
+
+**Open.** If etcd restarts after the disks have joined, their records can contradict its log, which `cluster recover` then sets aside. That was the loss without
+`--force`. The recovery now refuses, because a coordinator has acknowledged a position that the workers' history lacks, but it cannot bring the restored history
+back. The next attempt should start a contradicted log, and leave the decision to the leader. The file's last test is the expected failure.
+
+**No fix is possible** if no dataset has changed since the restore. Compare a restore whose later disk returns with an accidental rollback of etcd and of the other disks
+while that disk was off the list: every file is equal, and in the second case the disk has acknowledged ingests that a recovery must install. The evidence is also
+missing while the coordinator that led after the restore is down; the refusal then says that `--force` gives up the catalog's changes.

@@ -24,30 +24,6 @@ def restore_directory(backup_directory, directory):
     copy_directory(backup_directory, directory)
 
 
-@mark_open_bug("a worker reports the commit records of a disk that was added after the backup")
-def test_disks_from_after_a_backup_do_not_replace_the_restored_history(start_cluster):
-    cluster = start_cluster(options=["--disks", 2])
-    ingest_rows(cluster, "t", generate_rows(100, 0))
-    cluster.stop_cluster()
-    copy_directory(cluster.cluster_directory, backup_directory := cluster.create_path())
-    cluster.run_command("cluster", "up", "--disks", 3)
-    for seed in range(1, 21):
-        ingest_rows(cluster, "t", generate_rows(10, seed))
-    cluster.run_command("dataset", "drop", "t")
-    cluster.stop_cluster()
-    later_disks = {path: path.rename(cluster.create_path()) for path in cluster.cluster_directory.glob("data/*/disk-2")}
-    restore_directory(backup_directory, cluster.cluster_directory)
-    cluster.run_command("cluster", "up")
-    ingest_rows(cluster, "t", generate_rows(200, 100))
-    cluster.stop_cluster()
-    for path, saved_path in later_disks.items():
-        saved_path.rename(path)
-    cluster.run_command("cluster", "up", "--disks", 3, expected_status=None)
-    if cluster.run_command("cluster", "recover", expected_status=None).returncode != 0:
-        cluster.run_command("cluster", "recover", "--force")
-    assert [dataset["record_count"] for dataset in cluster.run_json("dataset", "list")["datasets"]] == [300]
-
-
 @mark_open_bug("a restore undoes later revocations without a message")
 def test_restore_refuses_or_names_a_token_that_was_revoked_after_the_backup(start_cluster):
     cluster = start_cluster(worker_count=2)

@@ -1,8 +1,6 @@
 """Open bugs of rollbacks, recoveries, upgrades and sudden failures."""
 
-import pytest
-from faults.network import IsolatedCluster, format_set, has_network_namespaces
-from support.commands import ingest_values, try_command, try_finish_command
+from support.commands import try_command, try_finish_command
 from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import ingest_rows, start_ingest
 from test_catalog_recovery import CONTROL_PLANE, list_worker_ids, start_processes
@@ -68,25 +66,3 @@ def test_a_job_ends_while_only_the_leader_is_upgraded(start_cluster):
     result = try_finish_command(process, 15)
     with raise_as_bug():
         assert result.returncode >= 0, result.stderr
-
-
-@pytest.mark.skipif(not has_network_namespaces(), reason="needs network namespaces and nftables")
-@mark_open_bug("the leader relays only the parts of a running job")
-def test_a_stored_output_is_exported_while_its_client_reaches_no_worker(tmp_path):
-    cluster = IsolatedCluster(tmp_path)
-    try:
-        cluster.start_cluster(2, "64MiB", 1, "--coordinators", 1)
-        ingest_values(cluster, "t", range(1000))
-        cluster.run_command("sort", "t", "--key", "value", "--run-id", "night")
-        hosts = {process["id"]: process["address"].rpartition(":")[0] for process in cluster.list_processes()}
-        condition = (
-            f"ip saddr != {format_set(hosts.values())} ip daddr {format_set([hosts['worker-0'], hosts['worker-1']])}"
-        )
-        cluster.run_nft(
-            f"table ip hosts {{ chain input {{ type filter hook input priority 0; {condition} reject; }}; }}\n"
-        )
-        result = try_finish_command(cluster.start_command("export", "night.0", "--output", tmp_path / "output"), 20)
-    finally:
-        cluster.close_cluster()
-    with raise_as_bug():
-        assert result.returncode == 0, result.stderr

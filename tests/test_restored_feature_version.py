@@ -1,4 +1,4 @@
-"""A restore lowers the feature version, although clients of the finalized cluster still run."""
+"""A restore lowers the feature version, whichever clients still run. A recovery keeps it."""
 
 from support.cluster import wait_until
 from support.storage import generate_rows, ingest_rows
@@ -30,3 +30,18 @@ def test_follower_does_not_finalize_a_restored_cluster(start_cluster):
     deliver_file(2)
     assert cluster.get_status()["is_finalized"] is False
     assert follower.poll() is None
+
+
+def test_a_finalization_survives_the_loss_of_etcd(start_cluster):
+    cluster = start_cluster(2)
+    ingest_rows(cluster, "t", generate_rows(100, 0))
+    cluster.stop_cluster()
+    cluster.program = NEXT_PROGRAM
+    cluster.run_command("cluster", "up")
+    cluster.set_failpoint("commit_record.before_write", "sleep 1000")
+    cluster.run_command("cluster", "finalize")
+    cluster.stop_cluster()
+    cluster.clear_failpoints()
+    cluster.replace_data_directory("metadata-0")
+    cluster.run_command("cluster", "recover")
+    assert cluster.get_status()["is_finalized"]

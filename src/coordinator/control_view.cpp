@@ -1,6 +1,7 @@
 #include "coordinator/control_view.h"
 
 #include "base/parallel.h"
+#include "coordinator/storage/position_file.h"
 #include "metadata/supervisor/protocol.h"
 
 namespace tercet {
@@ -22,6 +23,7 @@ ControlView::ControlView(const ProcessConfig& config, RpcServer& rpc_server, Htt
   rpc_server.add_handler<ReadLeaderEpochRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
     responder.send_response(ReadLeaderEpochRequest::Response{leader_epoch_});
   });
+  add_position_handler(rpc_server, config);
   http_server.add_json_route("GET", "/control.json",
                              [this](const HttpRequest&, const Json&) { return describe_processes(); });
   // A leader replaces this route.

@@ -23,7 +23,16 @@ constexpr Duration kConfirmationTimeout = 500ms;  // Below the timeout of `clust
 constexpr Duration kExporterProbeTimeout = 1500ms;
 constexpr size_t kMaxExporterProbeThreadCount = 16;
 
-// `config` is from the process's start. An exporter is removed with its machine's last worker.
+// Hosts can be added while this process runs, and every leader must name the same exporters. Returns `initial_config`
+// if its file has moved.
+ProcessConfig reload_config(const ProcessConfig& initial_config) try {
+  ProcessConfig config = read_process_config(initial_config.path);
+  return config.cluster_id == initial_config.cluster_id ? config : initial_config;
+} catch (const std::exception&) {
+  return initial_config;
+}
+
+// An exporter is removed with its machine's last worker.
 Json describe_exporters(const ProcessConfig& config, const Membership& membership) {
   std::set<std::string> removed_names;
   for (const WorkerId id : membership.list_removed_workers()) removed_names.insert(format_text("worker-{}", id));
@@ -114,7 +123,7 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
           {"under_replicated_segment_count", services.storage.count_under_replicated_segments()},
           {"workers", workers},
           {"removed_workers", services.membership.list_removed_workers()},
-          {"exporters", describe_exporters(config, services.membership)}};
+          {"exporters", describe_exporters(reload_config(config), services.membership)}};
 }
 
 void collect_leader_metrics(MetricsPage& page, BatchService& batches, PublicationCache& publications) {

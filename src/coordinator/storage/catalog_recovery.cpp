@@ -45,6 +45,20 @@ void check_complete(const DatasetCatalog& current, ReplicaMap& replicas, const D
   }
 }
 
+// Throws kConflict if a coordinator has acknowledged a change of a third history, whose records are lost.
+void check_acknowledged(const DatasetCatalog& current, const DatasetCatalog& recovered,
+                        std::span<const HistoryPosition> positions) {
+  for (const HistoryPosition& position : positions) {
+    if (current.includes_position(position) || recovered.includes_position(position)) continue;
+    throw_error(
+        ErrorCode::kConflict,
+        "sequence={} was acknowledged in another history than the workers have, as after a disk from after a backup "
+        "has "
+        "joined the restored cluster; restore the backup again, or pass --force to give up that history's changes",
+        position.sequence);
+  }
+}
+
 // Returns the running workers that have commit records of `catalog` above `sequence`.
 std::vector<WorkerDescription> list_holders(const DatasetCatalog& catalog, ReplicaMap& replicas,
                                             uint64_t sequence = 0) {
@@ -122,19 +136,33 @@ bool CatalogRecovery::is_superseded(Lock& lock, const DatasetCatalog& copy, cons
   const DatasetCatalog& current = catalog_.get_catalog();
   const uint64_t fork_sequence = find_fork_sequence(current, copy);
   const std::vector<WorkerDescription> holders = list_holders(current, replicas_, fork_sequence);
-  if (holders.empty() || fork_sequence == 0) return false;  // check_related has decided for an unrelated history.
+  if (fork_sequence == 0) return false;  // check_related has decided for an unrelated history.
+  // A disk of an abandoned history can overwrite its worker's records, and then only the coordinators have evidence.
+  const auto is_absent = [&](const StorageWorker& worker) {
+    return worker.is_member && (!worker.has_reported() || replicas_.is_down_for(worker, 0s));
+  };
+  const auto is_after_fork = [&](const HistoryPosition& position) {
+    return position.sequence > fork_sequence && current.shares_history(position);
+  };
+  if (holders.empty() && (std::ranges::any_of(replicas_.get_workers() | std::views::values, is_absent) ||
+                          std::ranges::none_of(catalog_.list_acknowledged_positions(lock), is_after_fork)))
+    return false;
   if (copy.position.sequence == fork_sequence) return true;
-  // A worker that has just stopped is not marked down yet. This throws kUnavailable, and the client repeats its
-  // request.
-  lock.unlock();
-  client_.start_call(holders.front().address, ReadCommitLogRequest{}).read_response<EmptyMessage>();
-  lock.lock();
+  if (!holders.empty()) {
+    // A worker that has just stopped is not marked down yet. This throws kUnavailable, and the client repeats its
+    // request.
+    lock.unlock();
+    client_.start_call(holders.front().address, ReadCommitLogRequest{}).read_response<EmptyMessage>();
+    lock.lock();
+  }
   if (is_forced) return true;
-  throw_error(ErrorCode::kConflict,
-              "after sequence={}, the catalog has change_count={} changes to datasets, and {} has {} others; to keep "
-              "the catalog's and give up the others, pass --force; for the reverse, stop {}, and pass --force",
-              fork_sequence, current.position.sequence - fork_sequence, source_name,
-              copy.position.sequence - fork_sequence, join_worker_names(holders));
+  throw_error(
+      ErrorCode::kConflict,
+      "after sequence={}, the catalog has change_count={} changes to datasets, and {} has {} others; to keep "
+      "the catalog's and give up the others, pass --force; for the reverse, {}, and pass --force",
+      fork_sequence, current.position.sequence - fork_sequence, source_name, copy.position.sequence - fork_sequence,
+      holders.empty() ? "stop the cluster, move the data directories of its coordinators and metadata processes aside"
+                      : "stop " + join_worker_names(holders));
 }
 
 void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
@@ -167,8 +195,11 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
     if (copy) check_not_forked(newest_copy.value(), *copy, replicas_);
   }
   DatasetCatalog catalog = std::move(newest_copy).value_or(catalog_.get_catalog());
-  if (!is_forced)
+  if (!is_forced) {
+    const std::vector<HistoryPosition> acknowledged_positions = catalog_.list_acknowledged_positions(lock);
     check_complete(catalog_.get_catalog(), replicas_, catalog, newest_position, catalog_.read_configured_names());
+    check_acknowledged(catalog_.get_catalog(), catalog, acknowledged_positions);
+  }
   catalog.position.sequence = std::max(catalog.position.sequence, newest_position.sequence);
   const uint64_t generation =
       std::max({catalog.position.generation, newest_position.generation, catalog_.get_catalog().position.generation,

@@ -16,7 +16,7 @@ class CatalogRecovery {
   Json recover_catalog(size_t worker_count, bool is_forced);
 
  private:
-  // Returns true if running workers have recorded other changes since `copy` forked from the catalog, as after a forced
+  // Returns true if other changes were acknowledged since `copy` forked from the catalog, as after a forced
   // start without `source_name`. Unless `is_forced`, throws kConflict if `copy` also has changes of its own.
   bool is_superseded(Lock& lock, const DatasetCatalog& copy, const std::string& source_name, bool is_forced);
   // Returns nothing if the recorder's copy has no intact checkpoint.

@@ -56,6 +56,14 @@ std::set<std::string> CatalogService::read_configured_names() const {
   return names;
 }
 
+std::vector<HistoryPosition> CatalogService::list_acknowledged_positions(Lock& lock) const {
+  lock.unlock();
+  std::vector<HistoryPosition> positions = read_acknowledged_positions(read_process_config(config_path_));
+  lock.lock();
+  positions.push_back(position_file_.get_position());
+  return positions;
+}
+
 void CatalogService::start_catalog() {
   inherited_sequence_ = get_catalog().position.sequence;
   replicas_.reset_groups();

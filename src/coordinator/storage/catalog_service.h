@@ -66,10 +66,12 @@ class CatalogService {
   // `listener` is called, with the lock, when there are commit records to send.
   void set_record_listener(std::function<void()> listener) { record_listener_ = std::move(listener); }
 
-  // These four are for `cluster recover`.
+  // These five are for `cluster recover`.
   // Reads the workers' names from the configuration file, which can change while this process runs.
   std::set<std::string> read_configured_names() const;
   const HistoryPosition& get_acknowledged_position() const { return position_file_.get_position(); }
+  // Returns that position of this coordinator, and those of the others that answer.
+  std::vector<HistoryPosition> list_acknowledged_positions(Lock& lock) const;
   // Ends the wait for witnesses.
   void accept_history();
   void install_catalog(Lock& lock, DatasetCatalog catalog);

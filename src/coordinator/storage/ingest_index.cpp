@@ -139,9 +139,9 @@ std::vector<IndexEntry> IngestIndex::read_pages(Lock& lock, const std::string& d
   for (const auto& [group, worker] : damaged_sources) replicas_.suspect_copy(group, worker);
   if (failure) {
     throw_error(ErrorCode::kUnavailable,
-                "cannot read the batch IDs of dataset \"{}\": {}. If every copy is lost, decommission their workers, "
-                "replace the failed disks, and "
-                "lower batch_retention_count until those IDs are forgotten",
+                "cannot read the batch IDs of dataset \"{}\": {}. If every copy is lost, replace the failed disks, "
+                "start every worker, on an empty disk if necessary, and lower batch_retention_count until those IDs "
+                "are forgotten",
                 dataset, failure->what());
   }
   return entries;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "base/config.h"
 #include "base/file.h"
 #include "catalog/dataset_history.h"
+#include "rpc/server.h"
 
 namespace tercet {
 
@@ -20,5 +22,10 @@ class PositionFile {
   Path path_;
   HistoryPosition position_;
 };
+
+// Answers ReadCommitLogRequest with the file, which is one commit record without a body. A standby answers too.
+void add_position_handler(RpcServer& server, const ProcessConfig& config);
+// Returns the positions of the coordinators that answer. Those of release 0.4.0 do not.
+std::vector<HistoryPosition> read_acknowledged_positions(const ProcessConfig& config);
 
 }  // namespace tercet
