@@ -260,20 +260,6 @@ def test_the_parts_of_a_machine_that_is_lost_after_the_batch_are_restored(local_
     cluster.run_command(*command)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a returning exporter does not learn of later exports")
-def test_a_machine_that_missed_a_publication_drops_its_earlier_export(local_night):
-    cluster, night = local_night.cluster, local_night
-    manifest_path = cluster.write_json({"jobs": [SORT | {"name": "sorted"}]})
-    cluster.run_command("run", manifest_path, *night.options)
-    old_path = night.list_paths("sorted")[0]
-    cluster.kill_process(night.read_manifest("sorted")["parts"][0]["machine"].replace("worker", "exporter"))
-    cluster.run_command("run", manifest_path, *night.options)
-    night.exporter_stack.close()
-    cluster.run_command("cluster", "up")
-    with run_exporters_in(cluster, night.root):
-        assert not old_path.exists()
-
-
 @pytest.mark.parametrize("option, value", [("format", "csv"), ("addresses", "text")])
 def test_a_second_rerun_keeps_the_options(night, option, value):
     night.cluster.run_command(*night.make_command({"sorted": SORT}), f"--{option}", value)

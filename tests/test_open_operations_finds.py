@@ -3,16 +3,12 @@
 import shutil
 import subprocess
 
-import pytest
 from support.cluster import TERCET_PROGRAM
+from support.open_bugs import mark_open_bug, raise_as_bug
 from support.roles import create_role_client
 from support.storage import build_sort_job, generate_rows, ingest_rows
 
 NEXT_PROGRAM = TERCET_PROGRAM.parents[1] / "next/bin/tercet"
-
-
-def mark_open_bug(reason, is_strict=True):
-    return pytest.mark.xfail(strict=is_strict, raises=AssertionError, reason=reason)
 
 
 def copy_directory(source_directory, target_directory):
@@ -36,7 +32,8 @@ def test_restore_refuses_or_names_a_token_that_was_revoked_after_the_backup(star
     restore_directory(backup_directory, cluster.cluster_directory)
     start_message = cluster.run_command("cluster", "up").stderr
     exit_status = client.run_command("dataset", "list", expected_status=None).returncode
-    assert exit_status == 1 or client.token_name in start_message
+    with raise_as_bug():
+        assert exit_status == 1 or client.token_name in start_message
 
 
 @mark_open_bug("an old client takes an undecodable response for a failed worker")
@@ -49,4 +46,5 @@ def test_export_by_an_old_client_succeeds_or_names_the_version(start_cluster):
     cluster.program = TERCET_PROGRAM
     manifest_path = cluster.write_json({"jobs": [build_sort_job("t")]})
     result = cluster.run_command("run", manifest_path, "--output", cluster.create_path(), expected_status=None)
-    assert result.returncode == 0 or "version" in result.stdout + result.stderr, result.stdout
+    with raise_as_bug():
+        assert result.returncode == 0 or "version" in result.stdout + result.stderr, result.stdout

@@ -55,6 +55,7 @@ uint64_t hash_file_sample(const std::string& path, uint64_t size);
 
 // The `record_samples` of this key's version are the sizes of the texts of all TrackedFile::make_text_key.
 RegistryKey make_text_sizes_key();
+RegistryKey make_first_record_key(uint64_t first_checksum);
 RegistryKey make_content_key(uint64_t record_count, uint64_t checksum);
 // Each ingest that compares device names with its dataset's writes this key, and has it in its guard.
 RegistryKey make_device_names_key();
@@ -63,7 +64,8 @@ struct TrackedFile {
   // Reads the status, which must precede any reading of the content.
   TrackedFile(InputFile file, bool is_retraction);
 
-  // These two keys have no version. An entry says that all records of such a file are stored.
+  // An entry of these two keys says that all records of such a file are stored. The second has a version, with only
+  // `is_appended`, if they were last stored in parts.
   RegistryKey make_status_key() const;
   RegistryKey make_content_key() const;
   // These two have the last version that was stored from this path, and with this first record.
@@ -112,12 +114,15 @@ struct TrackedFile {
   std::string unterminated_text;              // The leading text, if the file has one record, which may be incomplete.
   std::vector<uint64_t> scattered_checksums;  // Ascending; see FileVersion.
   std::vector<uint64_t> cancelled_checksums;  // Likewise, of the records that it may cancel.
-  bool is_size_exact = false;                 // `status` still held after `records` were read.
+  // Of those records that are the first of a stored file; absent unless they were looked up.
+  std::optional<std::set<uint64_t>> cancelled_first_checksums;
+  bool is_size_exact = false;       // `status` still held after `records` were read.
   std::vector<TrackedFile> copies;  // The other files of this ingest that had the same records, and are skipped.
   // Of the first records, which earlier ingests have stored.
   uint64_t stored_record_count = 0;
   uint64_t stored_checksum = 0;
   uint32_t stored_added_column_count = 0;
+  uint64_t repeated_checksum = 0;  // Of the version at its path, if it starts with that, but is stored in full.
   // Of the ingests that cancelled an earlier version.
   std::set<std::string> predecessor_retraction_ids;
 };
