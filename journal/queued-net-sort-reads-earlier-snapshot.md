@@ -8,8 +8,8 @@
 **Cause.** A queued operation starts once the previous change is applied. `CatalogService::wait_for_snapshot_sequence` gives its net sort the
 durable sequence, which still precedes that change, so `import_net_records` refuses the output.
 
-**Fix.** A net sort starts only once all earlier changes are recorded, so its snapshot includes them.
+**Fix.** A queued operation starts only once the changes of the finished operations on its dataset are recorded, so every snapshot includes them.
 
 **Cost.** It waits for one commit record, which its own acknowledgement needs too.
 
-**Test.** `test_queued_changes.py` failed without the fix.
+**Tests.** Both tests of `test_queued_changes.py` failed without the fix.

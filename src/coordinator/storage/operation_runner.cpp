@@ -20,6 +20,14 @@ OperationRunner::Execution* OperationRunner::find_active_execution(const std::st
   return nullptr;
 }
 
+bool OperationRunner::has_unrecorded_change(const std::string& dataset) const {
+  return std::ranges::any_of(executions_, [&](const auto& entry) {
+    const auto& [key, execution] = entry;
+    return key.first == dataset && execution.result && *execution.result &&
+           execution.last_sequence > catalog_.get_recoverable_sequence();
+  });
+}
+
 void OperationRunner::yield_dataset(Lock& lock, const std::string& dataset, Duration duration,
                                     const std::stop_token& stop_token) {
   Execution* execution = find_active_execution(dataset);
@@ -72,6 +80,7 @@ void OperationRunner::start_operation(const ExecutionKey& key, Operation operati
       execution.result = std::unexpected(convert_exception(exception));
     }
     execution.last_index = catalog_.get_catalog().position.index;
+    execution.last_sequence = catalog_.get_catalog().position.sequence;
     execution.version = get_version(key.first);
     execution.finish_time = Clock::now();
     catalog_.notify_progress();
@@ -98,7 +107,8 @@ std::optional<Json> OperationRunner::poll_operation(Lock& lock, const std::strin
     if (const auto background = executions_.find({dataset, ""}); background != executions_.end()) {
       background->second.thread.request_stop();
     }
-    if (!executions_.contains(execution_key) && find_active_execution(dataset) == nullptr)
+    if (!executions_.contains(execution_key) && find_active_execution(dataset) == nullptr &&
+        !has_unrecorded_change(dataset))
       start_operation(execution_key, operation, dependencies);
   }
   Execution& execution = executions_.at(execution_key);

@@ -44,8 +44,9 @@ class OperationRunner {
     ResultDependencies dependencies;
     std::optional<std::expected<Json, Error>> result;
     bool is_yielding = false;
-    uint64_t last_index = 0;  // Of the catalog, when it finished.
-    DatasetVersion version;   // When it finished.
+    uint64_t last_index = 0;     // Of the catalog, when it finished.
+    uint64_t last_sequence = 0;  // Likewise.
+    DatasetVersion version;      // When it finished.
     Clock::time_point finish_time;
     std::jthread thread;
   };
@@ -53,6 +54,8 @@ class OperationRunner {
 
   // Returns the execution that has exclusive use of `dataset`, or null.
   Execution* find_active_execution(const std::string& dataset);
+  // Returns whether a job's snapshot may still precede the change of a finished operation on `dataset`.
+  bool has_unrecorded_change(const std::string& dataset) const;
   DatasetVersion get_version(const std::string& dataset) const;
   void start_operation(const ExecutionKey& key, Operation operation, ResultDependencies dependencies = {});
   // Returns whether it has discarded one. Throws kConflict if the result's dataset was dropped.
