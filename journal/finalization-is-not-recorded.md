@@ -6,7 +6,7 @@
 
 **Cause.** The command waited for etcd, but not for the commit records.
 
-**Fix.** It waits for both, if the cluster has ever had a dataset.
+**Fix.** It waits for both, if the catalog has a sequence and two recorders. A first version waited in a new cluster of one machine too, whose start then sometimes failed.
 
 **Cost.** With only one failure domain up, the command fails, although it takes effect.
 

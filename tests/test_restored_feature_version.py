@@ -45,3 +45,13 @@ def test_a_finalization_survives_the_loss_of_etcd(start_cluster):
     cluster.replace_data_directory("metadata-0")
     cluster.run_command("cluster", "recover")
     assert cluster.get_status()["is_finalized"]
+
+
+def test_a_cluster_of_one_machine_is_finalized(start_cluster):
+    cluster = start_cluster(1)
+    cluster.run_command("cluster", "finalize")
+    cluster.run_command("storage", "configure", "repair_grace_seconds=60")
+    cluster.stop_cluster()
+    cluster.program = NEXT_PROGRAM
+    cluster.run_command("cluster", "up")
+    assert cluster.run_json("cluster", "finalize")["is_changed"]

@@ -78,9 +78,10 @@ bool finalize_upgrade(const ProcessConfig& config, const Membership& membership,
   const bool is_changed = catalog.get_catalog().feature_version < kProgramVersion.feature_version;
   catalog.raise_feature_version(lock, kProgramVersion.feature_version);
   catalog.wait_until_durable(lock);
-  // Without a dataset, a recovery starts a new cluster, and that may have only one machine.
-  if (!catalog.get_catalog().has_only_settings() &&
-      !catalog.wait_until_recorded(lock, catalog.get_catalog().position.index))
+  // A recovery does not restore a catalog without a sequence, and a cluster of one machine records nothing.
+  const DatasetCatalog& state = catalog.get_catalog();
+  const bool is_recoverable = state.position.sequence > 0 && state.recorders.ids.size() >= kAcknowledgedCopyCount;
+  if (is_recoverable && !catalog.wait_until_recorded(lock, state.position.index))
     throw Error(ErrorCode::kUnavailable, "the upgrade is finalized, but too few workers have recorded that");
   return is_changed;
 }
