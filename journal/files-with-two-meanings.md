@@ -13,6 +13,17 @@ records of a log after `copytruncate`, and 96 samples would add 0.7 KiB to every
 Overlapping files equal two whose records happen to be equal. An equal file equals a copy, and one that starts with a
 deleted file equals a compressed log that grew.
 
+Both histories of each row leave the same bytes, a new inode and new times, and the client runs only before and after them.
+
+| Stored | Ordinary history, which must store no row again | Other history |
+| --- | --- | --- |
+| `monday`: 1, 2, 3 | `cp monday tuesday` | A collector writes 1, 2, 3 to `tuesday`. |
+| The same, then undone | `mv monday tuesday` by way of another file system | The same, and `monday` is deleted. |
+| `monday`: 1, 2, 3 | 4 and 5 are appended, and it is moved in that way. | 1 to 5 are written to `tuesday`, and `monday` is deleted. |
+
+Whatever part of a file the registry keeps, an edit that changes just that part leaves what a new log at the path would. Only an index of every record
+separates the two.
+
 **Cost.** None.
 
 **Test.** `test_a_forgotten_batch_is_not_repeated` in `tests/test_ingest_file_rules.py`. `tests/test_storage_groups.py`

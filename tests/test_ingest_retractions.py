@@ -158,3 +158,14 @@ def test_each_version_of_a_file_of_an_earlier_release_is_retracted_in_full(tmp_p
             assert cluster.run_json(*command, *options)["record_count"] == len(table) + 2
     finally:
         cluster.close_cluster()
+
+
+@pytest.mark.parametrize("next_values", [[1, 2, 3], [1, 2, 3, 4]], ids=["equal", "longer"])
+def test_the_next_version_is_retracted_in_full_after_it_has_grown(spool, next_values):
+    retract_files(spool, {"x": [1, 2, 3]})
+    spool.write_file("a.csv", next_values)
+    spool.run_ingest("--batch-id", "second")
+    spool.write_file("a.csv", [*next_values, 5])
+    assert spool.store_new() == (1, 0)
+    retract_files(spool, {"x": [*next_values, 5]}, "--skip-stored")
+    assert read_net_values(spool) == []

@@ -128,6 +128,10 @@ uint64_t StoredCounts::get_live_end() const {
   return end;
 }
 
+bool is_removed_version(const RegistryMatch& match, const RegistryView& registry) {
+  return !may_have_live_records(&match) || is_retracted(match.version.value(), registry);
+}
+
 StoredCounts count_version_records(const FileVersion& version, std::span<const RegistryMatch> versions,
                                    const RegistryView& registry) {
   std::set<uint64_t> prefix_checksums = {version.checksum};

@@ -32,6 +32,9 @@ class StoredCounts {
   std::map<uint64_t, int64_t> changes_;  // Of the count, by record index.
 };
 
+// Considers only the ingest of `match` and the last retraction, so a duplicate may be live.
+bool is_removed_version(const RegistryMatch& match, const RegistryView& registry);
+
 // Treats the records of `version` as the file. `versions` are its list_related_versions, or some of them.
 StoredCounts count_version_records(const FileVersion& version, std::span<const RegistryMatch> versions,
                                    const RegistryView& registry);

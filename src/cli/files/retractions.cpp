@@ -11,6 +11,8 @@ namespace tercet {
 namespace {
 
 constexpr size_t kMaxLoggedFileCount = 256;
+// Marks an event that is no retraction. A retraction of release 0.4.0 has only an `ingest_id`.
+constexpr const char* kStoreEventPath = "stored";
 
 // The record count and keyed checksum of a multiset. Both are additive.
 struct RecordDigest {
@@ -24,8 +26,8 @@ RegistryKey make_retraction_key(RecordDigest digest) {
   return hash_key_text(format_text("retraction {} {}", digest.count, digest.checksum));
 }
 
-// The *events* of a digest are its retractions and the ingests that stored its records after one, which have no
-// `record_count`. A numbered list has those that make_retraction_key no longer has, so that any of them can be undone.
+// The *events* of a digest are its retractions and the ingests that stored its records after one.
+// A numbered list has those that make_retraction_key no longer has, so that any of them can be undone.
 RegistryKey make_event_key(RecordDigest digest, uint64_t index) {
   return hash_key_text(format_text("retraction event {} {} {}", digest.count, digest.checksum, index));
 }
@@ -45,7 +47,7 @@ RegistryKey make_log_page_key(uint32_t added_column_count, uint64_t index) {
   return hash_key_text(format_text("retraction log {} {}", added_column_count, index));
 }
 
-// Exists if these records were stored in full, as the next version of a retracted file. Its `scattered_checksums` are
+// Exists if these records were stored as a later version of a retracted file. Its `scattered_checksums` are
 // the hashes of the IDs of those retractions.
 RegistryKey make_successor_key(RecordDigest digest) {
   return hash_key_text(format_text("successor {} {}", digest.count, digest.checksum));
@@ -133,7 +135,7 @@ std::vector<const RegistryMatch*> list_events(RecordDigest digest, const Registr
   return events;
 }
 
-bool is_retraction_event(const RegistryMatch* event) { return event->version.value().record_count > 0; }
+bool is_retraction_event(const RegistryMatch* event) { return event->version.value().path != kStoreEventPath; }
 
 // Returns the last event of `digest` that was not undone, if that is a retraction.
 const FileVersion* find_last_retraction(RecordDigest digest, const RegistryView& registry) {
@@ -157,7 +159,7 @@ class EventWriter {
       latest = match->version;
     }
     if (latest) entries_.push_back({make_event_key(digest, size++), *std::exchange(latest, std::nullopt)});
-    if (event.record_count == 0) return entries_.push_back({make_event_key(digest, size++), std::move(event)});
+    if (event.path == kStoreEventPath) return entries_.push_back({make_event_key(digest, size++), std::move(event)});
     latest = std::move(event);
   }
 
@@ -277,6 +279,14 @@ std::vector<std::string> list_retraction_ids(const FileVersion& version, const R
   return ingest_ids;
 }
 
+std::vector<std::string> list_all_retraction_ids(const FileVersion& version, const RegistryView& registry) {
+  std::vector<std::string> ingest_ids = list_retraction_ids(version, registry);
+  for (const RegistryMatch* event : list_events({version.record_count, version.checksum}, registry)) {
+    if (is_retraction_event(event) && !event->is_undone) ingest_ids.push_back(event->version.value().ingest_id);
+  }
+  return ingest_ids;
+}
+
 VersionEvents RetractionAttributor::attribute_events(const FileVersion& version) {
   VersionEvents attributed;
   const auto list_later_events = [&](RecordDigest digest) {
@@ -315,8 +325,8 @@ VersionEvents RetractionAttributor::attribute_events(const FileVersion& version)
   // A client that keeps no list of events overwrites a retraction, which then remains only in the log.
   const auto logged_count = std::ranges::count(read_log(make_log_key(version.added_column_count), registry_), digest);
   const auto recorded_count = std::ranges::count_if(list_events(digest, registry_), is_retraction_event);
-  attributed.retraction_count += std::max<int64_t>(logged_count - recorded_count, 0);
   attributed.was_retracted = recorded_count > 0;
+  if (attributed.was_retracted) attributed.retraction_count += std::max<int64_t>(logged_count - recorded_count, 0);
   return attributed;
 }
 
@@ -377,7 +387,8 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
         if (std::ranges::all_of(digests, has_retraction)) stored_digests.insert_range(digests);
       }
       if (!stored_digests.empty()) stored_digests.insert({records.count, records.checksum});
-      for (const RecordDigest digest : stored_digests) events.add_event(digest, {.ingest_id = ingest_id});
+      for (const RecordDigest digest : stored_digests)
+        events.add_event(digest, {.path = kStoreEventPath, .ingest_id = ingest_id});
       const auto digest = find_cancelled_digest(records);
       if (!digest) continue;
       events.add_event(*digest, {.added_column_count = file.records.added_column_count,
@@ -394,12 +405,14 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
     for (const uint64_t checksum : file.cancelled_first_checksums.value_or(std::set<uint64_t>()))
       entries.push_back({.key = make_cancelled_start_key(file.records.negated_checksum, checksum)});
     retraction_count += file.records.may_cancel_file() ? 1 : 0;
-    if (file.predecessor_retraction_ids.empty() || file.stored_record_count > 0) continue;
+    if (file.predecessor_retraction_ids.empty()) continue;
+    constexpr size_t kMaxIdCount = 256;  // An entry must fit a page of the index.
     entries.push_back(
         {make_successor_key({file.records.count, file.records.checksum}),
-         FileVersion{.ingest_id = ingest_id,
-                     .scattered_checksums = {std::from_range, file.predecessor_retraction_ids |
-                                                                  std::views::transform(hash_retraction_id)}}});
+         FileVersion{
+             .ingest_id = ingest_id,
+             .scattered_checksums = {std::from_range, file.predecessor_retraction_ids | std::views::take(kMaxIdCount) |
+                                                          std::views::transform(hash_retraction_id)}}});
   }
   events.finish_lists();
   if (events.has_events())

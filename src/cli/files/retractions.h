@@ -13,10 +13,12 @@ std::vector<RegistryKey> list_retraction_keys(const FileRecords& records);
 RegistryKey make_retraction_count_key();
 uint64_t count_retraction_files(const RegistryView& registry);
 
-// Fetches what the next three declarations need to know about `versions`.
+// Fetches what the next four declarations need to know about `versions`.
 void fetch_retractions(std::span<const FileVersion> versions, RegistryView& registry);
 // Returns the IDs of the ingests that have cancelled exactly the records of `version`, which were not stored since.
 std::vector<std::string> list_retraction_ids(const FileVersion& version, const RegistryView& registry);
+// Includes the single files whose records were stored since.
+std::vector<std::string> list_all_retraction_ids(const FileVersion& version, const RegistryView& registry);
 inline bool is_retracted(const FileVersion& version, const RegistryView& registry) {
   return !list_retraction_ids(version, registry).empty();
 }

@@ -41,8 +41,10 @@ void find_predecessor_retractions(std::span<TrackedFile> files, RegistryView& re
   }
   for (TrackedFile& file : files) {
     file.predecessor_retraction_ids.clear();
-    for (const auto& [version, is_undone] : list_predecessors(file, registry))
-      file.predecessor_retraction_ids.insert_range(list_retraction_ids(version.value(), registry));
+    for (const auto& [version, is_undone] : list_predecessors(file, registry)) {
+      const auto list_ids = may_start_with(file, version.value()) ? list_all_retraction_ids : list_retraction_ids;
+      file.predecessor_retraction_ids.insert_range(list_ids(*version, registry));
+    }
   }
 }
 
@@ -72,11 +74,20 @@ void check_first_rows_are_new(std::span<const TrackedFile* const> files, Registr
   }
 }
 
+// Fetches what find_live_version needs. It follows find_predecessor_retractions.
+void fetch_removed_histories(std::span<const TrackedFile> files, RegistryView& registry) {
+  std::vector<FileVersion> versions;
+  for (const TrackedFile& file : files) {
+    const RegistryMatch* previous = find_path_version(file, registry);
+    if (previous != nullptr && is_removed_version(*previous, registry)) versions.push_back(previous->version.value());
+  }
+  if (!versions.empty()) fetch_histories(versions, files.front(), registry);
+}
+
 // The last `version` from the path of `file` was undone or retracted. Returns the shortest one from that path with all
 // its records that the dataset still has.
 std::optional<FileVersion> find_live_version(const TrackedFile& file, const FileVersion& version,
-                                             RegistryView& registry) {
-  fetch_histories({&version, 1}, file, registry);
+                                             const RegistryView& registry) {
   std::vector<RegistryMatch> history = list_related_versions(version, file, registry);
   std::erase_if(history, [&](const RegistryMatch& match) {
     return match.version.value().checksum == version.checksum && match.version->path != file.input.canonical_path;
@@ -104,7 +115,7 @@ std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<cons
     const auto get_checksum = [](const RegistryMatch& match) { return match.version.value().checksum; };
     const bool is_matched = std::ranges::contains(matches, version.checksum, get_checksum);
     if (!is_matched && !has_same_records(file, version)) {
-      if (may_have_live_records(previous) && !is_retracted(version, registry)) {
+      if (!is_removed_version(*previous, registry)) {
         check_file_not_edited(file, version, options, thread_count);
       } else if (const auto live_version = find_live_version(file, version, registry);
                  live_version && !registry.has_replaced_ingest() &&
@@ -451,6 +462,7 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
   }
   check_retractions_match_schema(files, registry, options.schema.value());
   find_predecessor_retractions(files, registry);
+  fetch_removed_histories(files, registry);
   find_stored_records(files, registry, options, thread_count, skipped.notes);
   return skipped;
 }
@@ -460,6 +472,7 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
   fetch_versions(files, registry);
   check_retractions_match_schema(files, registry, options.schema.value());
   find_predecessor_retractions(files, registry);
+  fetch_removed_histories(files, registry);
   const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry, options);
   std::vector<const TrackedFile*> new_files;
   for (TrackedFile& file : files) {

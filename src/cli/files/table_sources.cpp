@@ -28,18 +28,16 @@ std::map<size_t, FileVersion> fetch_stored_versions(std::span<const std::string>
       if (const RegistryMatch* match = find_path_version(source, registry)) versions.push_back(match->version.value());
     }
     fetch_retractions(versions, registry);
-    const auto is_removed = [&](const RegistryMatch& match) {
-      return !may_have_live_records(&match) || is_retracted(match.version.value(), registry);
-    };
     versions.clear();
     for (const TrackedFile& source : sources) {
       const RegistryMatch* match = find_path_version(source, registry);
-      if (match != nullptr && is_removed(*match)) versions.push_back(match->version.value());
+      if (match != nullptr && is_removed_version(*match, registry)) versions.push_back(match->version.value());
     }
     fetch_histories(versions, file, registry);
     for (const TrackedFile& source : sources) {
       const RegistryMatch* match = find_path_version(source, registry);
-      if (match != nullptr && (!is_removed(*match) || count_live_duplicates(*match->version, file, registry) > 0))
+      if (match != nullptr &&
+          (!is_removed_version(*match, registry) || count_live_duplicates(*match->version, file, registry) > 0))
         stored_versions.emplace(index, *match->version).first->second.path = paths[index];
       ++index;
     }

@@ -1,0 +1,59 @@
+"""Writes the archive of a cluster whose datasets have stored, retracted and undone versions of one file.
+
+PYTHONPATH=.:tests python -m upgrade.create_registry_fixture VERSION RELEASE/bin/tercet WORK_DIRECTORY
+"""
+
+import shutil
+import sys
+from pathlib import Path
+
+from support.cluster import Cluster
+
+from upgrade.archives import write_archive
+
+# By dataset: the steps, and whether it then has the rows [1, 2, 3].
+HISTORIES = {
+    "stored": (["store"], True),
+    "grown": (["store_start", "append"], True),
+    "undone": (["store", "undo"], False),
+    "retracted": (["store", "retract"], False),
+    "grown_and_retracted": (["store_start", "append", "retract"], False),
+    "undone_retraction": (["store", "retract", "undo"], True),
+    "stored_again": (["store", "retract", "store"], True),
+}
+
+
+def get_archive_path(version):
+    return Path(__file__).with_name(f"{version}-registry.tar.xz")
+
+
+def fill_cluster(cluster, input_directory):
+    for dataset, (steps, _) in HISTORIES.items():
+        path = input_directory / f"{dataset}.csv"
+        for index, step in enumerate(steps):
+            path.write_text("n\n1\n2\n" + "3\n" * (step != "store_start"))
+            if step == "undo":
+                cluster.run_command("dataset", "undo", dataset, index - 1)
+            else:
+                options = {"append": ["--skip-stored"], "retract": ["--retract"]}.get(step, [])
+                cluster.run_command("ingest", dataset, path, "--batch-id", index, *options)
+    cluster.wait_until_healthy()
+
+
+def create_archive(version, program, directory):
+    cluster = Cluster(directory)
+    cluster.program = program
+    input_directory, output_directory = directory / "input", directory / "output"
+    input_directory.mkdir()
+    output_directory.mkdir()
+    try:
+        cluster.start_cluster(2, "64MiB", 1)
+        fill_cluster(cluster, input_directory)
+    finally:
+        cluster.stop_cluster()
+    shutil.rmtree(input_directory)  # A file at another path then counts as the rotated one.
+    write_archive(cluster, output_directory, get_archive_path(version))
+
+
+if __name__ == "__main__":
+    create_archive(sys.argv[1], Path(sys.argv[2]), Path(sys.argv[3]) / "registry")
