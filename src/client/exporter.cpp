@@ -7,6 +7,7 @@
 #include "client/export/entries.h"
 #include "client/export/job_export.h"
 #include "client/export/loss_check.h"
+#include "formats/objects/object_client.h"
 #include "rpc/http.h"
 
 namespace tercet {
@@ -22,6 +23,8 @@ constexpr auto kPausePerScheduledPart = 200ns;
 constexpr Duration kReplicaRefreshInterval = 1s;
 // Within this time, the holder of a directory's lock has its leases and creates its staging directory.
 constexpr Duration kConflictTimeout = 2 * kLeaseWaitTimeout + 8s;
+// How often the check of one export is repeated because an exporter was absent.
+constexpr int kMaxReturnCount = 3;
 // Below it, a repair's manifest has the repair's own IDs, since a client of release 0.4.0 finds the repair by them.
 constexpr FeatureVersion kOriginalIdsVersion = 7;
 
@@ -114,7 +117,9 @@ class BatchExport {
   ExportProblems export_jobs(const std::string& batch_id) {
     const std::string target = get_parts_target(batch_id);
     PartExchangeResponse response;
-    for (PartExchangeRequest request;;) {
+    const OutputEncoding encoding{std::string(get_format_name(parse_output_format(options_.format))),
+                                  options_.addresses};
+    for (PartExchangeRequest request{.encoding = encoding};;) {
       if (needs_exchange(request, response)) exchange_parts(target, request, response);
       if (std::ranges::none_of(response.jobs, std::bind_front(&BatchExport::may_start_tasks, this)))
         dispatcher_.release_pool();
@@ -139,8 +144,9 @@ class BatchExport {
 
   ExportProblems check_exports(const ExportCheck& check) {
     evaluate_failpoint("export.before_loss_check");
-    PartExchangeResponse response = list_batch_parts(
-        cluster_, format_text("{}?submit_unix_ms={}", get_parts_target(check.batch_id), check.submit_unix_ms));
+    const std::string target =
+        format_text("{}?submit_unix_ms={}", get_parts_target(check.batch_id), check.submit_unix_ms);
+    PartExchangeResponse response = list_batch_parts(cluster_, target);
     is_repair_ = response.is_repair;
     problems_.verified_job_names = check.verified_job_names;
     LossCheck loss_check(dispatcher_, response.down_seconds, check.command_seconds);
@@ -159,6 +165,8 @@ class BatchExport {
       }
       response.jobs = std::move(complete_jobs);
     }
+    // Throws if the errors' cause is that the batch no longer exists, since no repair could then complete it.
+    if (!problems_.publication_errors.empty()) list_batch_parts(cluster_, target);
     return problems_;
   }
 
@@ -269,19 +277,17 @@ class BatchExport {
     }
     // A new leader may not have the request, so it is repeated until the job has ended.
     const auto request = publish_requests_.find(job.job_id);
-    if (request != publish_requests_.end() && (job.state == ExportState::kPublishing || !request->second.error.empty()))
-      send_publish_request(job, request->second);
-  }
-
-  void send_publish_request(const PartListing& job, const PublishRequest& request) {
-    cluster_.call_api("POST", get_job_target(job.job_id, "publish"), format_export_message(request));
+    if (request == publish_requests_.end() || (job.state != ExportState::kPublishing && request->second.error.empty()))
+      return;
+    request_job_end(cluster_, job.job_id, request->second);
     next_exchange_time_ = {};
   }
 
   // `job` has succeeded, and `request` describes its published export.
   void confirm_publication(const PartListing& job, PublishRequest request) {
     request.export_id = export_ids_.at(job.job_id);
-    if (job.is_publication_unconfirmed) send_publish_request(job, request);
+    if (job.is_publication_unconfirmed)
+      cluster_.call_api("POST", get_job_target(job.job_id, "publish"), format_export_message(request));
   }
 
   bool has_staging_directory(const PartListing& job) {
@@ -321,6 +327,7 @@ class BatchExport {
         conflicts_[job.job_id] = {.message = exception.what()};
         return;
       }
+      check_bucket_availability(exception);
       job_export.abandon_export();
       exports_.erase(job.job_id);
       publish_requests_[job.job_id] = {.error = exception.what(), .export_id = job.export_id};
@@ -344,10 +351,18 @@ class BatchExport {
         confirm_publication(job, request->second);
       }
     } catch (const std::exception& exception) {
+      check_bucket_availability(exception);
       // The other jobs' exports go on. An unsuccessful job has its own error.
       if (job.state == ExportState::kSucceeded) record_publication_error(job, exception);
     }
     exports_.erase(job.job_id);
+  }
+
+  // Throws if `exception` is a failed request and the bucket still fails, since each further job would wait for the
+  // same retries.
+  void check_bucket_availability(const std::exception& exception) const {
+    if (is_object_url(options_.output_directory) && convert_exception(exception).get_code() == ErrorCode::kIo)
+      get_object_client().list_objects(options_.output_directory / "", 1);
   }
 
   void record_publication_error(const PartListing& job, const std::exception& exception) {
@@ -362,16 +377,10 @@ class BatchExport {
     try {
       const PartListing job = resolve_repaired_export(original_job);
       status = roll_forward_export(job);
-      if (status == ExportStatus::kIncomplete && loss_check != nullptr) {
-        if (loss_check->has_lost_parts(make_job_target(job))) {
-          problems_.repairable_job_names.insert(job.name);
-        } else {
-          exports_.erase(job.job_id);
-          status = roll_forward_export(job);  // A machine may have returned.
-        }
-      }
+      if (status == ExportStatus::kIncomplete && loss_check != nullptr) status = wait_for_machines(job, *loss_check);
       if (status == ExportStatus::kIncomplete) problems_.incomplete_job_names.push_back(job.name);
     } catch (const std::exception& exception) {
+      check_bucket_availability(exception);
       record_publication_error(original_job, exception);
     }
     exports_.erase(original_job.job_id);
@@ -382,6 +391,19 @@ class BatchExport {
     problems_.repairable_job_names.erase(original_job.name);
     problems_.verified_job_names.insert(original_job.name);
     return true;
+  }
+
+  // Repeats roll_forward_export whenever the export's machines have returned. If they do not stay, a repair follows.
+  ExportStatus wait_for_machines(const PartListing& job, LossCheck& loss_check) {
+    for (int count = 0; count < kMaxReturnCount && !loss_check.has_lost_parts(make_job_target(job)); ++count) {
+      exports_.erase(job.job_id);
+      evaluate_failpoint("export.after_machines_return");
+      const uint64_t absence_count = dispatcher_.get_absence_count();
+      const ExportStatus status = roll_forward_export(job);
+      if (status != ExportStatus::kIncomplete || dispatcher_.get_absence_count() == absence_count) return status;
+    }
+    problems_.repairable_job_names.insert(job.name);
+    return ExportStatus::kIncomplete;
   }
 
   // A repair that computes a job whole publishes its rows under another export ID, which then stands for the job's.
@@ -521,11 +543,20 @@ PublishedOptions read_published_options(ClusterClient& cluster, const Json& batc
   }
   PublishedOptions options;
   for (const PartListing& job : jobs) add_manifest_options(find_job_manifest(job, output_directory), options);
-  // An earlier rerun may have replaced every export of `batch`, or none of them was published.
-  if (is_rerun && options.formats.empty()) {
-    for (const PartListing& job : jobs) add_manifest_options(read_published_manifest(job, output_directory), options);
+  if (!options.formats.empty()) return options;
+  // No export of `batch` was published, or each has been replaced or deleted.
+  for (const PartListing& job : is_rerun ? std::span(jobs) : std::span<PartListing>()) {
+    const Json manifest = read_published_manifest(job, output_directory);
+    PublishedOptions other_options;
+    add_manifest_options(manifest, other_options);
+    options.has_machine_parts |= other_options.has_machine_parts;
+    // Below EncodingRecord::kSinceVersion, only an earlier rerun's export can tell the encoding.
+    if (manifest.contains("submit_unix_ms") && manifest["submit_unix_ms"] > batch["submit_unix_ms"])
+      add_manifest_options(manifest, options);
   }
-  return options;
+  if (!batch.contains("encoding")) return options;
+  const auto encoding = parse_export_message<OutputEncoding>(batch["encoding"]);
+  return {{encoding.format}, {encoding.addresses}, options.has_machine_parts};
 }
 
 ExportProblems check_batch_exports(ClusterClient& cluster, const ExportCheck& check, const ExportOptions& options) {

@@ -28,11 +28,14 @@ void check_complete(const DatasetCatalog& current, ReplicaMap& replicas, const D
                 newest_position.sequence, recovered.position.sequence);
   }
   // What destroyed etcd's state can have rolled back a recorder too, so none may be missing.
-  const std::string missing = describe_missing_witnesses(recovered, replicas, configured_names);
+  // The new generation supersedes whatever a failed disk returns with.
+  const std::string missing =
+      describe_missing_witnesses(recovered, replicas, configured_names, /*are_failed_disks_awaited=*/true);
   if (!missing.empty()) {
     throw_error(ErrorCode::kConflict,
-                "{} may hold commit records after sequence={}; start them, or pass --force to give those up", missing,
-                recovered.position.sequence);
+                "{} may hold commit records after sequence={}; start them with all their disks, or pass --force to "
+                "give those up",
+                missing, recovered.position.sequence);
   }
   if (const uint64_t change_count = current.count_forked_changes(recovered); change_count > 0) {
     throw_error(ErrorCode::kConflict,
@@ -174,9 +177,9 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
     catalog.apply_change(change, catalog.encode_change(change), ignore_group);
   };
   apply_change(StartTerm{generate_random_bits(), generation + 1});
-  if (const FeatureVersion version = get_cluster_feature_version(); catalog.feature_version < version) {
-    apply_change(RaiseFeatureVersion{version});
-  }
+  const FeatureVersion version =
+      std::max(get_cluster_feature_version(), choose_initial_feature_version(catalog.feature_version));
+  if (catalog.feature_version < version) apply_change(RaiseFeatureVersion{version});
   evaluate_failpoint("recover.before_write");
   catalog_.install_catalog(lock, std::move(catalog));
   was_rebuilt_ = true;
