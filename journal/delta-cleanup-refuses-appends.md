@@ -7,12 +7,15 @@ and appends new rows. The ingest fails with "cannot verify", also after the next
 
 **Cause, by reading.** Since [that deletion is noticed](delta-oldest-deletion-ignored.md), `remove_file` records it without column ranges, so no later file is shown to differ.
 
-**Fix.** Later files are compared with such a file by their records. If it still exists, it is read; beyond a million records, a uniform sample is kept.
-If it is vacuumed, the registry's 14 remembered records decide, as for an edited file.
+**Fix.** The registry keeps the log's column ranges of each stored file, which outlast a cleanup and a vacuum. If they do not separate a later file from
+the deleted one, that is read, and their records are compared.
 
-**Rejected.** The footer's statistics are gone after a vacuum. Ranges in the registry would not cover the files that 0.4.0 stored.
+**Failed attempt.** Comparing a vacuumed file by its 14 remembered records stored a partial reload twice, as the registry tester (a model) showed.
 
-**Cost.** While the deletion is at or before the log's oldest checkpoint, an ingest with new files reads the deleted ones, and the new ones once more.
-A reload of a fraction f of a vacuumed file's rows is then missed with probability (1 - f)^14. One cleanup later, any such reload is missed.
+**Cost.** One entry per file of a table, with 24 bytes for each of up to 32 columns. While the deletion is at or before the log's oldest checkpoint, an
+ingest with new files may read the deleted ones, and the new ones once for each of those.
+
+**Open** for a vacuumed file that was stored by 0.4.0, or without statistics: nothing then describes its rows, and the appends are refused until the next cleanup.
+`tests/test_open_table_finds.py` has the expected failure.
 
 **Test.** `test_appends_follow_a_deletion_in_the_oldest_commit` in `tests/test_ingest_delta_history.py`.

@@ -8,7 +8,7 @@
 **Cause, by reading.** `is_whole_table`, from [another fix](delta-compacted-replacement-refused.md), bypasses the comparison of the file counts without checking that the batch
 had only that table.
 
-**Fix.** The batch's entry has the file count of each of its tables. A whole table stands for exactly its own files of the batch, and the other files
+**Fix.** The batch's entry has the file count of each of its tables, by the table's ID, so that a moved table still matches. A whole table stands for exactly its own files of the batch, and the other files
 are compared by their number. So a table that has gained files does not stand for another one either.
 
 **Cost.** 16 bytes per table. A batch that was stored without these counts is compared by its total, so after a compaction it needs `dataset undo`.

@@ -275,18 +275,40 @@ def test_reloaded_rows_are_refused_after_the_undo_of_their_duplicate(table):
     assert REFUSAL in table.get_error("--skip-stored")
 
 
-@pytest.mark.parametrize("is_vacuumed", [False, True])
-def test_appends_follow_a_deletion_in_the_oldest_commit(table, is_vacuumed):
+def delete_oldest_file(table, has_statistics):
+    """Store the values below 3,000, and delete the first 1,000 in the oldest commit of the log."""
     for index, name in enumerate("abc"):
-        table.write_commit({name: range(1000 * index, 1000 * index + 1000)})
+        append_values(table, name, range(1000 * index, 1000 * index + 1000), has_statistics)
         table.store_new()
     table.write_commit(removed=["a"])
     table.write_checkpoint()
     table.expire_commits(3)
+
+
+def append_values(table, name, values, has_statistics):
+    table.write_commit(
+        {name: values}, **{"stats": format_statistics(min(values), max(values))} if has_statistics else {}
+    )
+
+
+@pytest.mark.parametrize(("has_statistics", "is_vacuumed"), [(False, False), (True, False), (True, True)])
+def test_appends_follow_a_deletion_in_the_oldest_commit(table, has_statistics, is_vacuumed):
+    delete_oldest_file(table, has_statistics)
     if is_vacuumed:
         (table.directory / "a").unlink()
-    table.write_commit({"d": [3000, 3001]})
+    append_values(table, "d", [3000, 3001], has_statistics)
     assert table.store_new()[0] == 2
-    table.write_commit({"e": [4000, 0 if is_vacuumed else 501]})
+    append_values(table, "e", [4000, 501], has_statistics)
     assert REFUSAL in table.get_error("--skip-stored")
     assert table.read_values() == list(range(3002))
+
+
+def test_a_moved_and_compacted_table_replaces_its_batch(table):
+    write_log_file(table.directory, f"{0:020}.json", [{"metaData": {"id": "first"}}])
+    table.version = 0
+    table.write_commit({"a": [1], "b": [2]})
+    batch_id = table.run_ingest("--skip-stored")["batch_id"]
+    table.write_commit({"c": [1, 2]}, ["a", "b"], is_data_change=False)
+    table.directory = table.directory.rename(table.cluster.create_path())
+    table.run_ingest("--replace", batch_id)
+    assert table.read_values() == [1, 2]

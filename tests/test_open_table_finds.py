@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 from support.commands import try_command
 from support.open_bugs import mark_open_bug, raise_as_bug
-from test_ingest_delta_history import DeltaTable
+from test_ingest_delta_history import DeltaTable, append_values, delete_oldest_file
 
 
 @pytest.fixture
@@ -48,3 +48,13 @@ def test_rows_that_are_reloaded_with_another_load_number_are_stored_once(table, 
     write_load(2, [2, 1, 3])
     try_ingest(table, "--skip-stored", "--drop", "load")
     check_values_are_unique(table)
+
+
+@mark_open_bug("nothing describes a vacuumed file that was stored without statistics")
+def test_appends_follow_the_deletion_of_a_vacuumed_file_without_statistics(table):
+    delete_oldest_file(table, has_statistics=False)
+    (table.directory / "a").unlink()
+    append_values(table, "d", [3000], has_statistics=True)
+    result = try_ingest(table, "--skip-stored")
+    with raise_as_bug():
+        assert result.returncode == 0

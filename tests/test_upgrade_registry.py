@@ -2,25 +2,38 @@
 
 import pytest
 from support.cluster import Cluster
+from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_retractions import read_net_values, retract_files
-from test_ingest_skip_stored import Spool
+from test_ingest_skip_stored import Spool, forget_ingests
 from test_ingest_version_history import store_file, try_store_file
 from upgrade.archives import extract_archive
 from upgrade.create_registry_fixture import HISTORIES, get_archive_path
 
 
-@pytest.mark.parametrize("is_finalized", [False, True])
-def test_the_files_of_the_previous_release_grow(request, tmp_path, is_finalized):
+@pytest.fixture
+def cluster(request, tmp_path):
     cluster = Cluster(tmp_path)
     request.addfinalizer(cluster.close_cluster)
     extract_archive(cluster, get_archive_path("0.4.0"))
     cluster.run_command("cluster", "up")
     cluster.wait_until_healthy()
-    if is_finalized:
+    return cluster
+
+
+def make_spool(cluster, dataset):
+    spool = Spool(cluster)
+    spool.dataset = dataset
+    return spool
+
+
+@pytest.mark.parametrize("state", ["unfinalized", "finalized", "forgotten"])
+def test_the_files_of_the_previous_release_grow(cluster, state):
+    if state != "unfinalized":
         cluster.run_command("cluster", "finalize")
     for dataset, (_, is_live) in HISTORIES.items():
-        spool = Spool(cluster)
-        spool.dataset = dataset
+        spool = make_spool(cluster, dataset)
+        if state == "forgotten":
+            forget_ingests(cluster, dataset)
         status, output = try_store_file(spool, "log.csv", [1, 2, 3, 4])
         assert status == (0 if is_live else 2), dataset
         if not is_live:
@@ -32,3 +45,20 @@ def test_the_files_of_the_previous_release_grow(request, tmp_path, is_finalized)
         spool.run_ingest()
         store_file(spool, "log.csv", range(1, 8))
         assert read_net_values(spool) == list(range(1, 8)), dataset
+
+
+def test_a_log_that_was_corrected_before_finalize_grows(cluster):
+    spool = Spool(cluster)
+    store_file(spool, "log.csv", [1, 2, 3])
+    retract_files(spool, {"x": [1, 2, 3]})
+    store_file(spool, "log.csv", [1, 9, 3])
+    store_file(spool, "log.csv", [1, 9, 3, 4])
+    assert read_net_values(spool) == [1, 3, 4, 9]
+
+
+@mark_open_bug("release 0.4.0 kept only the last version of a grown file")
+def test_the_undo_of_the_first_part_of_a_log_is_noticed(cluster):
+    cluster.run_command("dataset", "undo", "grown", 0)
+    status, _ = try_store_file(make_spool(cluster, "grown"), "log.csv", [1, 2, 3, 4])
+    with raise_as_bug():
+        assert status == 2

@@ -10,6 +10,7 @@ from pathlib import Path
 from support.cluster import Cluster
 
 from upgrade.archives import write_archive
+from upgrade.create_fixture import RETENTION_SECONDS
 
 # By dataset: the steps, and whether it then has the rows [1, 2, 3].
 HISTORIES = {
@@ -28,6 +29,8 @@ def get_archive_path(version):
 
 
 def fill_cluster(cluster, input_directory):
+    settings = [f"batch_retention_seconds={RETENTION_SECONDS}", "index_buffer_entry_count=4"]
+    cluster.run_command("storage", "configure", *settings)
     for dataset, (steps, _) in HISTORIES.items():
         path = input_directory / f"{dataset}.csv"
         for index, step in enumerate(steps):
@@ -37,6 +40,9 @@ def fill_cluster(cluster, input_directory):
             else:
                 options = {"append": ["--skip-stored"], "retract": ["--retract"]}.get(step, [])
                 cluster.run_command("ingest", dataset, path, "--batch-id", index, *options)
+    for index in range(150):  # These cause a checkpoint, so that a later release does not replay the undos.
+        cluster.run_command("ingest", "other", path, "--batch-id", index)
+    cluster.run_command("dataset", "drop", "other")
     cluster.wait_until_healthy()
 
 

@@ -53,7 +53,8 @@ RegistryKey make_successor_key(RecordDigest digest) {
   return hash_key_text(format_text("successor {} {}", digest.count, digest.checksum));
 }
 
-// Exists if the file of retractions with `checksum` cancels the first record of a stored file.
+// Exists if the file of retractions with `checksum` cancels the first record of a stored file. The `size` of its event
+// is the number of these keys.
 RegistryKey make_cancelled_start_key(uint64_t checksum, uint64_t first_checksum) {
   return hash_key_text(format_text("retraction start {} {}", checksum, first_checksum));
 }
@@ -198,28 +199,63 @@ uint64_t count_retraction_files(const RegistryView& registry) {
   return registry.get_counter(make_retraction_count_key());
 }
 
-std::vector<FileVersion> fetch_later_retractions(const FileVersion& version, const TrackedFile& file,
-                                                 RegistryView& registry) {
-  if (count_retraction_files(registry) <= version.retraction_count) return {};
-  const uint64_t later_count = count_retraction_files(registry) - version.retraction_count;
+void RetractionIndex::fetch_log(uint32_t added_column_count, uint64_t file_count) {
+  std::vector keys(1, make_log_key(added_column_count));
+  // The log is full if it has pages, and each page has at least one digest.
+  for (uint64_t index = registry_.get_counter(keys[0]); index > 0 && kMaxLoggedFileCount + keys.size() <= file_count;)
+    keys.push_back(make_log_page_key(added_column_count, --index));
+  std::erase_if(keys, [&](const RegistryKey& key) { return !log_keys_.insert(key).second; });
+  registry_.fetch_entries(keys);
   std::set<RecordDigest> digests;
-  for (uint32_t count = version.added_column_count; count <= file.records.added_column_count; ++count) {
-    std::vector keys(1, make_log_key(count));
-    // The log is full if it has pages, and each page has at least one digest.
-    for (uint64_t index = registry.get_counter(keys[0]); index > 0 && kMaxLoggedFileCount + keys.size() <= later_count;)
-      keys.push_back(make_log_page_key(count, --index));
-    registry.fetch_entries(keys);
-    for (const RegistryKey& key : keys) digests.insert_range(read_log(key, registry));
+  for (const RegistryKey& key : keys) digests.insert_range(read_log(key, registry_));
+  fetch_events(digests, registry_);
+  std::vector<RegistryKey> content_keys;
+  for (const auto [count, checksum] : digests) content_keys.push_back(make_content_key(count, checksum));
+  registry_.fetch_entries(content_keys);
+  for (const auto& [digest, content_key] : std::views::zip(digests, content_keys)) {
+    const FileVersion* retraction = find_last_retraction(digest, registry_);
+    if (retraction == nullptr) continue;
+    if (registry_.find_entry(content_key) != nullptr) exact_checksums_.insert(retraction->checksum);
+    if (!retractions_.emplace(retraction->checksum, retraction).second) continue;
+    for (const uint64_t checksum : retraction->scattered_checksums) samples_.emplace(checksum, retraction);
   }
-  fetch_events(digests, registry);
-  std::map<uint64_t, FileVersion> retractions;  // By checksum, since each has one entry per schema.
-  for (const RecordDigest digest : digests) {
-    const FileVersion* retraction = find_last_retraction(digest, registry);
-    if (retraction != nullptr && retraction->retraction_count >= version.retraction_count &&
-        !retraction->scattered_checksums.empty())
-      retractions.emplace(retraction->checksum, *retraction);
+}
+
+std::set<const FileVersion*> RetractionIndex::fetch_later_retractions(const FileVersion& first_version,
+                                                                      const FileVersion& last_version,
+                                                                      const TrackedFile& file) {
+  const uint64_t file_count = count_retraction_files(registry_);
+  if (file_count <= first_version.retraction_count) return {};
+  for (uint32_t count = first_version.added_column_count; count <= file.records.added_column_count; ++count)
+    fetch_log(count, file_count - std::min(file_count, last_version.retraction_count));
+  return {std::from_range, retractions_ | std::views::values | std::views::filter([&](const FileVersion* retraction) {
+                             return retraction->retraction_count >= first_version.retraction_count &&
+                                    retraction->added_column_count >= first_version.added_column_count &&
+                                    !exact_checksums_.contains(retraction->checksum);
+                           })};
+}
+
+void RetractionIndex::remove_unrelated_retractions(std::set<const FileVersion*>& retractions, const TrackedFile& file,
+                                                   uint64_t record_count, const InputOptions& options) {
+  std::set<uint32_t> added_column_counts;
+  std::map<RegistryKey, const FileVersion*> start_keys;
+  for (const FileVersion* retraction : retractions) {
+    added_column_counts.insert(retraction->added_column_count);
+    for (size_t count = 0; retraction->size > 0 && count <= retraction->added_column_count; ++count)
+      start_keys[make_cancelled_start_key(retraction->checksum, file.get_records(count).first_checksum)] = retraction;
   }
-  return {std::from_range, retractions | std::views::values};
+  registry_.fetch_entries(std::vector(std::from_range, start_keys | std::views::keys));
+  std::set<const FileVersion*> related;
+  for (const auto& [key, retraction] : start_keys) {
+    if (registry_.find_entry(key) != nullptr) related.insert(retraction);
+  }
+  const auto is_sampled = [&](uint64_t checksum) { return samples_.contains(checksum); };
+  for (const uint32_t count : added_column_counts) {
+    for (const uint64_t checksum : select_checksums(file.make_view(count), record_count, options, is_sampled)) {
+      for (auto [sample, end] = samples_.equal_range(checksum); sample != end; ++sample) related.insert(sample->second);
+    }
+  }
+  std::erase_if(retractions, [&](const FileVersion* retraction) { return !related.contains(retraction); });
 }
 
 void find_cancelled_starts(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options) {
@@ -244,19 +280,6 @@ void find_cancelled_starts(std::span<TrackedFile> files, RegistryView& registry,
       }
     }
   }
-}
-
-std::set<uint64_t> select_retractions_of_start(std::span<const FileVersion> retractions, const TrackedFile& file,
-                                               RegistryView& registry) {
-  std::map<RegistryKey, uint64_t> checksums;
-  for (const FileVersion& retraction : retractions) {
-    for (size_t count = 0; count <= retraction.added_column_count; ++count)
-      checksums[make_cancelled_start_key(retraction.checksum, file.get_records(count).first_checksum)] =
-          retraction.checksum;
-  }
-  registry.fetch_entries(std::vector(std::from_range, checksums | std::views::keys));
-  std::erase_if(checksums, [&](const auto& entry) { return registry.find_entry(entry.first) == nullptr; });
-  return {std::from_range, checksums | std::views::values};
 }
 
 void fetch_retractions(std::span<const FileVersion> versions, RegistryView& registry) {
@@ -298,18 +321,19 @@ VersionEvents RetractionAttributor::attribute_events(const FileVersion& version)
     }
     return events;
   };
-  const auto get_identity = [](const FileVersion& retraction) {
-    return std::tuple(retraction.checksum, retraction.ingest_id, retraction.retraction_count);
+  const auto get_identity = [](const FileVersion& retraction, RecordDigest digest) {
+    return std::tuple(retraction.checksum == 0 ? digest.checksum : retraction.checksum, retraction.ingest_id,
+                      retraction.retraction_count);
   };
   const auto attribute_set = [&](const std::multiset<RecordDigest>& digests) {
     auto identities = identities_;
     for (const RecordDigest digest : digests) {
       const std::vector<const RegistryMatch*> events = list_later_events(digest);
       const auto event = std::ranges::find_if(events, [&](const RegistryMatch* event) {
-        return is_retraction_event(event) && !identities.contains(get_identity(event->version.value()));
+        return is_retraction_event(event) && !identities.contains(get_identity(event->version.value(), digest));
       });
       if (event == events.end()) return false;
-      identities.insert(get_identity((*event)->version.value()));
+      identities.insert(get_identity((*event)->version.value(), digest));
       if (digests.size() == 1 && (*event)->version->is_appended) ++attributed.appended_count;
     }
     identities_ = std::move(identities);
@@ -394,6 +418,7 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
       events.add_event(*digest, {.added_column_count = file.records.added_column_count,
                                  .record_count = digest->count,
                                  .checksum = file.records.negated_checksum,
+                                 .size = file.cancelled_first_checksums ? file.cancelled_first_checksums->size() : 0,
                                  .ingest_id = ingest_id,
                                  .is_appended = file.stored_record_count > 0,
                                  .scattered_checksums = file.cancelled_checksums,

@@ -1,6 +1,8 @@
 // What the file registry knows of files that consist of retractions.
 #pragma once
 
+#include <unordered_map>
+
 #include "cli/files/tracked_file.h"
 #include "client/registry_view.h"
 #include "formats/input/options.h"
@@ -47,14 +49,30 @@ class RetractionAttributor {
   std::set<std::tuple<uint64_t, std::string, uint64_t>> identities_;  // These do not depend on the schema.
 };
 
-// Returns the live files of retractions that followed `version` and have its schema or a later one of `file`. The
-// `scattered_checksums` of each are those of some records that it cancels.
-std::vector<FileVersion> fetch_later_retractions(const FileVersion& version, const TrackedFile& file,
-                                                 RegistryView& registry);
+// The live files of retractions that cancel no stored file exactly, by their sampled records. The files of an ingest
+// share it.
+class RetractionIndex {
+ public:
+  explicit RetractionIndex(RegistryView& registry) : registry_(registry) {}
 
-// Returns the `checksum` of each of those `retractions` that is known to cancel the first record of `file`.
-std::set<uint64_t> select_retractions_of_start(std::span<const FileVersion> retractions, const TrackedFile& file,
-                                               RegistryView& registry);
+  // Returns those that followed `first_version` of `file`. Of those that preceded `last_version`, whose ingest has
+  // checked them, it may return only the latest.
+  std::set<const FileVersion*> fetch_later_retractions(const FileVersion& first_version,
+                                                       const FileVersion& last_version, const TrackedFile& file);
+  // Keeps those that are known to cancel one of the first `record_count` records of `file`.
+  void remove_unrelated_retractions(std::set<const FileVersion*>& retractions, const TrackedFile& file,
+                                    uint64_t record_count, const InputOptions& options);
+
+ private:
+  void fetch_log(uint32_t added_column_count, uint64_t file_count);
+
+  RegistryView& registry_;
+  std::set<RegistryKey> log_keys_;                      // Those that were read.
+  std::map<uint64_t, const FileVersion*> retractions_;  // By checksum, since each has one entry per schema.
+  std::set<uint64_t> exact_checksums_;                  // Of those that cancel exactly a stored file.
+  std::unordered_multimap<uint64_t, const FileVersion*> samples_;
+};
+
 // Sets `cancelled_first_checksums` for --retract, since the sample of a large file misses the small files that it
 // cancels. That costs a lookup per record, so it omits the files beyond a limit.
 void find_cancelled_starts(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options);

@@ -21,7 +21,7 @@ std::vector<TrackedFile> list_earlier_views(std::span<const TrackedFile> files) 
 }
 
 // Exists for an ingest of several files that --skip-stored selected. Its version has their number as `record_count`,
-// the first paths as `path`, and the directory hash and file count of each table as `scattered_checksums`.
+// the first paths as `path`, and the hash and file count of each table as `scattered_checksums`.
 RegistryKey make_selection_key(const std::string& ingest_id) { return hash_key_text("selection " + ingest_id); }
 
 // Fetches the retractions of `files` and of their predecessors, and sets `predecessor_retraction_ids`.
@@ -103,11 +103,12 @@ std::optional<FileVersion> find_live_version(const TrackedFile& file, const File
 
 // Returns the first records of `file` that one of `predecessors`, or an ingest from before the registry, has stored.
 std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<const RegistryMatch> predecessors,
-                                               RegistryView& registry, bool skips_stored_files,
-                                               const InputOptions& options, size_t thread_count) {
+                                               RegistryView& registry, RetractionIndex& retractions,
+                                               bool skips_stored_files, const InputOptions& options,
+                                               size_t thread_count) {
   const std::vector<RegistryMatch> matches = list_stored_prefixes(file, predecessors, registry, options);
   std::optional<StoredPrefix> prefix;
-  if (!matches.empty()) prefix = describe_stored_prefix(file, predecessors, matches, registry, options);
+  if (!matches.empty()) prefix = describe_stored_prefix(file, predecessors, matches, registry, retractions, options);
   // An edit can follow the rows of an earlier version.
   const RegistryMatch* previous = find_path_version(file, registry);
   if (previous != nullptr && previous->version.value().added_column_count <= file.records.added_column_count) {
@@ -217,14 +218,15 @@ void find_stored_records(std::span<TrackedFile> files, RegistryView& registry, c
   std::map<uint64_t, std::vector<const TrackedFile*>> unstored_files;
   std::map<uint64_t, std::vector<RegistryMatch>> grown_versions;
   std::vector<const TrackedFile*> new_files;
+  RetractionIndex retractions(registry);
   for (TrackedFile* file : sort_by_precedence(files, registry)) {
     if (cancels_successor(*file, registry)) continue;
     const uint64_t first_checksum = file->records.first_checksum;
     check_not_prefixes(unstored_files[first_checksum], *file, options);
     std::vector<RegistryMatch> predecessors = list_predecessors(*file, registry);
     if (grown_versions.contains(first_checksum)) predecessors.append_range(grown_versions.at(first_checksum));
-    const std::optional<StoredPrefix> prefix =
-        find_stored_prefix(*file, predecessors, registry, /*skips_stored_files=*/true, options, thread_count);
+    const std::optional<StoredPrefix> prefix = find_stored_prefix(*file, predecessors, registry, retractions,
+                                                                  /*skips_stored_files=*/true, options, thread_count);
     if (!prefix) {
       unstored_files[first_checksum].push_back(file);
       new_files.push_back(file);
@@ -380,13 +382,17 @@ struct TableFiles {
   bool is_whole = false;  // They are all current files of the table.
 };
 
-// Returns the numbers of the `files` that belong to tables, by the hash of the table's directory.
-std::map<uint64_t, TableFiles> count_table_files(std::span<const TrackedFile> files) {
-  std::map<uint64_t, TableFiles> tables;
+// Returns the numbers of the `files` that belong to tables, by the hash of the table's ID, or else of its directory.
+std::multimap<uint64_t, TableFiles> count_table_files(std::span<const TrackedFile> files) {
+  std::map<std::string, std::vector<const InputFile*>> inputs;  // By directory, since a copy has the same ID.
   for (const TrackedFile& file : files) {
-    if (file.input.table_version == nullptr) continue;
-    TableFiles& table = tables[hash_bytes(view_bytes(file.input.table_directory))];
-    table.is_whole = ++table.count == file.input.table_version->file_paths.size();
+    if (file.input.table_version != nullptr) inputs[file.input.table_directory].push_back(&file.input);
+  }
+  std::multimap<uint64_t, TableFiles> tables;
+  for (const auto& [directory, table_inputs] : inputs) {
+    const LoggedTableVersion& version = *table_inputs.front()->table_version;
+    tables.emplace(hash_bytes(view_bytes(version.table_id.empty() ? directory : version.table_id)),
+                   TableFiles{table_inputs.size(), table_inputs.size() == version.file_paths.size()});
   }
   return tables;
 }
@@ -475,6 +481,7 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
   fetch_removed_histories(files, registry);
   const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry, options);
   std::vector<const TrackedFile*> new_files;
+  RetractionIndex retractions(registry);
   for (TrackedFile& file : files) {
     if (!file.status || file.records.count == 0 || cancels_successor(file, registry)) continue;
     // A retraction or a replacement is meant for a dataset that has the table's rows.
@@ -499,8 +506,8 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
       const bool has_same_length = version.record_count == file.records.count && version.size == file.status->size;
       return (!version.is_appended || is_copy_version(version)) && (has_same_length || has_same_records(file, version));
     });
-    const std::optional<StoredPrefix> prefix =
-        find_stored_prefix(file, predecessors, registry, /*skips_stored_files=*/false, options, thread_count);
+    const std::optional<StoredPrefix> prefix = find_stored_prefix(file, predecessors, registry, retractions,
+                                                                  /*skips_stored_files=*/false, options, thread_count);
     // Two files can start with the same row.
     if (!prefix || prefix->is_removed() || (prefix->version.record_count == 1 && prefix->may_be_of_other_file)) {
       new_files.push_back(&file);
@@ -561,14 +568,14 @@ void check_replaced_files(std::span<const TrackedFile> files, RegistryView& regi
   if (const RegistryMatch* selection = registry.find_entry(key)) {
     const FileVersion& version = selection->version.value();
     // A whole table replaces exactly its own files, whose number a compaction or an append has changed.
-    const std::map<uint64_t, TableFiles> tables = count_table_files(files);
+    std::multimap<uint64_t, TableFiles> tables = count_table_files(files);
     uint64_t stored_count = version.record_count;
     uint64_t named_count = files.size();
     for (const auto words : version.scattered_checksums | std::views::chunk(2)) {
       const auto table = tables.find(words.front());
       if (table == tables.end() || !table->second.is_whole) continue;
       stored_count -= words.back();
-      named_count -= table->second.count;
+      named_count -= tables.extract(table).mapped().count;
     }
     check_input(named_count >= stored_count,
                 "--replace would remove all {0} files of batch \"{1}\" ({2}), but the input lacks {3}, so nothing is "
@@ -591,6 +598,7 @@ std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const 
                                             const std::string& ingest_id, bool is_selection) {
   RegistryUpdate update(registry);
   update.add_entries(list_retraction_entries(files, registry, ingest_id));
+  update.add_entries(list_range_entries(files));
   std::set<uint32_t> text_sizes;
   for (const TrackedFile* file : sort_by_record_count(files)) {
     update.add_stored_file(*file, ingest_id);
@@ -610,8 +618,8 @@ std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const 
         format_text("{:.200}, {:.200}{}", files[0].input.path, files[1].input.path, files.size() > 2 ? ", ..." : "");
     constexpr size_t kMaxTableCount = 256;  // An entry must fit a page of the index.
     FileVersion selection{.record_count = files.size(), .path = paths.substr(0, kMaxRegistryPathBytes)};
-    for (const auto& [directory_hash, table] : count_table_files(files) | std::views::take(kMaxTableCount))
-      selection.scattered_checksums.append_range(std::array{directory_hash, table.count});
+    for (const auto& [table_hash, table] : count_table_files(files) | std::views::take(kMaxTableCount))
+      selection.scattered_checksums.append_range(std::array{table_hash, table.count});
     update.add_entries({{make_selection_key(ingest_id), std::move(selection)}});
   }
   return update.take_entries();

@@ -41,29 +41,17 @@ bool may_continue_stored_file(const TrackedFile& file, std::span<const RegistryM
 
 // Returns whether the files of retractions that cancel some first records of `file` have enough to cancel all of them.
 // It omits those that `counts` has.
-bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version, uint64_t record_count,
-                      const StoredCounts& counts, RegistryView& registry, const InputOptions& options) {
-  std::vector<FileVersion> retractions = fetch_later_retractions(first_version, file, registry);
-  std::erase_if(retractions, [&](const FileVersion& version) { return counts.has_retraction(version); });
+bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version, const FileVersion& last_version,
+                      const StoredCounts& counts, RetractionIndex& index, const InputOptions& options) {
+  std::set<const FileVersion*> retractions = index.fetch_later_retractions(first_version, last_version, file);
+  std::erase_if(retractions, [&](const FileVersion* version) { return counts.has_retraction(*version); });
   const auto has_enough_records = [&] {
     uint64_t count = 0;
-    for (const FileVersion& version : retractions) count += version.record_count - version.omitted_record_count;
-    return count >= record_count;
+    for (const FileVersion* version : retractions) count += version->record_count - version->omitted_record_count;
+    return count >= last_version.record_count;
   };
   if (!has_enough_records()) return false;
-  std::map<uint32_t, std::set<uint64_t>> checksums;  // By added_column_count.
-  for (const FileVersion& version : retractions)
-    checksums[version.added_column_count].insert_range(version.scattered_checksums);
-  for (auto& [count, values] : checksums)
-    values = select_checksums(file.make_view(count), record_count, options,
-                              [&](uint64_t checksum) { return values.contains(checksum); });
-  const std::set<uint64_t> start_checksums = select_retractions_of_start(retractions, file, registry);
-  std::erase_if(retractions, [&](const FileVersion& version) {
-    return !start_checksums.contains(version.checksum) &&
-           std::ranges::none_of(version.scattered_checksums, [&](uint64_t checksum) {
-             return checksums.at(version.added_column_count).contains(checksum);
-           });
-  });
+  index.remove_unrelated_retractions(retractions, file, last_version.record_count, options);
   return has_enough_records();
 }
 
@@ -75,8 +63,8 @@ bool StoredPrefix::is_removed() const {
 }
 
 StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
-                                    std::span<const RegistryMatch> matches, RegistryView& registry,
-                                    const InputOptions& options) {
+                                    std::span<const RegistryMatch> matches, const RegistryView& registry,
+                                    RetractionIndex& retractions, const InputOptions& options) {
   const std::set<uint64_t> matched_checksums(std::from_range, matches | std::views::transform([](const auto& match) {
                                                                 return match.version.value().checksum;
                                                               }));
@@ -102,7 +90,7 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
   const uint64_t record_count = prefix.version.record_count;
   prefix.removed_ranges = counts.list_removed_ranges(record_count);
   if (prefix.removed_ranges.empty() &&
-      may_be_retracted(file, *first_version, record_count, counts, registry, options)) {
+      may_be_retracted(file, *first_version, prefix.version, counts, retractions, options)) {
     prefix.removed_ranges.emplace_back(0, record_count);
     prefix.is_removal_exact = false;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/files/file_comparison.h"
+#include "cli/files/retractions.h"
 
 namespace tercet {
 
@@ -20,8 +21,8 @@ struct StoredPrefix {
 // `matches` are the result of list_stored_prefixes for `predecessors`, whose retractions must be fetched. They are not
 // empty.
 StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
-                                    std::span<const RegistryMatch> matches, RegistryView& registry,
-                                    const InputOptions& options);
+                                    std::span<const RegistryMatch> matches, const RegistryView& registry,
+                                    RetractionIndex& retractions, const InputOptions& options);
 
 // Requires that the dataset has all records of `prefix`, and that they are those of `file`.
 void check_prefix_can_be_omitted(const TrackedFile& file, const StoredPrefix& prefix);

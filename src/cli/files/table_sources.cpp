@@ -45,51 +45,57 @@ std::map<size_t, FileVersion> fetch_stored_versions(std::span<const std::string>
   return stored_versions;
 }
 
-// The records of stored files that a table has removed from the partition of `file`.
-class SourceComparison {
- public:
-  // Of a source that is vacuumed, only the remembered records are known.
-  SourceComparison(std::span<const FileVersion> sources, const TrackedFile& file, const InputOptions& options)
-      : options_(options) {
-    constexpr uint64_t kMaxChecksumCount = 1 << 20;  // Beyond it, a uniform sample is compared.
-    uint64_t record_count = 0;
-    for (const FileVersion& source : sources) record_count += source.record_count;
-    const uint64_t divisor = record_count / kMaxChecksumCount + 1;
-    for (const FileVersion& source : sources) {
-      const uint32_t count = std::min(source.added_column_count, file.records.added_column_count);
-      std::set<uint64_t>& checksums = checksums_[count];
-      checksums.insert_range(source.scattered_checksums);
-      checksums.insert({source.first_record_checksum, source.last_record_checksum});
-      InputFile input = file.input;
-      input.path = input.canonical_path = source.path;
-      TrackedFile stored_file(std::move(input), file.is_retraction());
-      if (!stored_file.status) continue;
-      stored_file.input.size = stored_file.status->size;
-      stored_file.records = {.added_column_count = count,
-                             .word_count = file.get_records(count).word_count,
-                             .count = source.record_count,
-                             .first_checksum = source.first_record_checksum};
-      try {
-        checksums.merge(select_checksums(stored_file, source.record_count, options,
-                                         [&](uint64_t checksum) { return checksum % divisor == 0; }));
-      } catch (const Error&) {
-        has_unreadable_source_ = true;
-      }
+// The `scattered_checksums` of its version are the members of each ColumnRange of the stored file.
+RegistryKey make_range_key(const TrackedFile& file) { return hash_key_text("ranges " + file.identity); }
+
+ColumnRanges read_column_ranges(const TrackedFile& file, const RegistryView& registry) {
+  ColumnRanges ranges;
+  if (const RegistryMatch* match = registry.find_entry(make_range_key(file))) {
+    for (const auto words : match->version.value().scattered_checksums | std::views::chunk(3))
+      ranges.push_back({words[0], std::bit_cast<double>(words[1]), std::bit_cast<double>(words[2])});
+  }
+  return ranges;
+}
+
+// Returns those of `files` that may have a record of `source`, a stored file that their table has removed from their
+// partition. Unless its statistics decide, it must still exist.
+std::vector<const TrackedFile*> select_overlapping_files(std::vector<const TrackedFile*> files,
+                                                         const FileVersion& source, const RegistryView& registry,
+                                                         const InputOptions& options) {
+  if (files.empty()) return files;
+  const ColumnRanges ranges = read_column_ranges(files.front()->make_sibling(source.path), registry);
+  std::erase_if(files, [&](const TrackedFile* file) { return !may_share_rows(file->input.column_ranges, ranges); });
+  if (files.empty()) return files;
+  InputFile input = files.front()->input;
+  input.path = input.canonical_path = source.path;
+  TrackedFile stored_file(std::move(input), files.front()->is_retraction());
+  if (!stored_file.status) return files;
+  const uint32_t count = std::min(source.added_column_count, files.front()->records.added_column_count);
+  stored_file.input.size = stored_file.status->size;
+  stored_file.records = {.added_column_count = count,
+                         .word_count = files.front()->get_records(count).word_count,
+                         .count = source.record_count,
+                         .first_checksum = source.first_record_checksum};
+  // A large source is compared in several passes.
+  constexpr uint64_t kPassRecordCount = 1 << 21;
+  const uint64_t pass_count = divide_rounding_up(source.record_count, kPassRecordCount);
+  std::vector<const TrackedFile*> overlapping_files;
+  for (uint64_t pass = 0; pass < pass_count; ++pass) {
+    std::set<uint64_t> checksums;
+    try {
+      checksums = select_checksums(stored_file, source.record_count, options,
+                                   [&](uint64_t checksum) { return checksum % pass_count == pass; });
+    } catch (const Error&) {
+      return files;
+    }
+    const auto is_stored = [&](uint64_t checksum) { return checksums.contains(checksum); };
+    for (const TrackedFile* file : files) {
+      if (!select_checksums(file->make_view(count), file->records.count, options, is_stored).empty())
+        overlapping_files.push_back(file);
     }
   }
-
-  bool may_share_records(const TrackedFile& file) const {
-    return has_unreadable_source_ || std::ranges::any_of(checksums_, [&](const auto& entry) {
-             const auto is_stored = [&](uint64_t checksum) { return entry.second.contains(checksum); };
-             return !select_checksums(file.make_view(entry.first), file.records.count, options_, is_stored).empty();
-           });
-  }
-
- private:
-  const InputOptions& options_;
-  std::map<uint32_t, std::set<uint64_t>> checksums_;  // By added_column_count.
-  bool has_unreadable_source_ = false;
-};
+  return overlapping_files;
+}
 
 // Counts the current files in the directory of `file` that were stored or skipped, by the checksum of their records.
 std::map<uint64_t, size_t> count_known_siblings(const TrackedFile& file, RegistryView& registry) {
@@ -120,18 +126,24 @@ std::set<const TrackedFile*> find_files_with_stored_sources(std::span<const Trac
   }
   for (const auto& [paths, partition_files] : partitions) {
     const std::map<size_t, FileVersion> versions = fetch_stored_versions(*paths, *partition_files.front(), registry);
-    std::map<size_t, SourceComparison> comparisons;  // By `undescribed_count`.
+    std::vector<RegistryKey> range_keys;
+    const size_t undescribed_count = std::ranges::max(partition_files | std::views::transform([](const auto* file) {
+                                                        return file->input.provenance.undescribed_count;
+                                                      }));
+    const auto undescribed_versions = std::ranges::subrange(versions.begin(), versions.lower_bound(undescribed_count));
+    for (const auto& [index, source] : undescribed_versions)
+      range_keys.push_back(make_range_key(partition_files.front()->make_sibling(source.path)));
+    registry.fetch_entries(range_keys);
     for (const TrackedFile* file : partition_files) {
-      const RowProvenance& provenance = file->input.provenance;
-      if (versions.lower_bound(provenance.source_count) != versions.begin()) {
-        matching_files.insert(file);
-        continue;
-      }
-      const auto end = versions.lower_bound(provenance.undescribed_count);
-      if (end == versions.begin()) continue;
-      const std::vector sources(std::from_range, std::ranges::subrange(versions.begin(), end) | std::views::values);
-      const auto comparison = comparisons.try_emplace(provenance.undescribed_count, sources, *file, options).first;
-      if (comparison->second.may_share_records(*file)) matching_files.insert(file);
+      if (versions.lower_bound(file->input.provenance.source_count) != versions.begin()) matching_files.insert(file);
+    }
+    for (const auto& [index, source] : undescribed_versions) {
+      std::vector<const TrackedFile*> later_files;
+      std::ranges::copy_if(partition_files, std::back_inserter(later_files), [&](const TrackedFile* file) {
+        return index < file->input.provenance.undescribed_count && !matching_files.contains(file) &&
+               file->records.count > 0 && !may_have_live_records(find_path_version(*file, registry));
+      });
+      matching_files.insert_range(select_overlapping_files(std::move(later_files), source, registry, options));
     }
   }
   return matching_files;
@@ -150,6 +162,20 @@ void check_reloaded_copies(std::span<const TrackedFile* const> files, RegistryVi
         std::max<int64_t>(count_live_duplicates(file->records.make_version(), *file, registry), 1);
     if (++entry->second[file->records.checksum] > stored_count) refuse_moved_rows(*file);
   }
+}
+
+std::vector<RegistryEntry> list_range_entries(std::span<const TrackedFile> files) {
+  constexpr size_t kMaxRangeCount = 32;
+  std::vector<RegistryEntry> entries;
+  for (const TrackedFile& file : files) {
+    if (file.input.column_ranges.empty()) continue;
+    FileVersion version;
+    for (const auto& [name_hash, min, max] : file.input.column_ranges | std::views::take(kMaxRangeCount))
+      version.scattered_checksums.append_range(
+          std::array{name_hash, std::bit_cast<uint64_t>(min), std::bit_cast<uint64_t>(max)});
+    entries.push_back({make_range_key(file), std::move(version)});
+  }
+  return entries;
 }
 
 bool may_have_unknown_sources(const TrackedFile& file, const RegistryView& registry) {

@@ -1,8 +1,11 @@
 #include "coordinator/storage/registry_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "base/memory_cap.h"
+#include "base/parallel.h"
 #include "coordinator/storage/ingest_rules.h"
 
 namespace tercet {
@@ -106,6 +109,50 @@ ListUntrackedIngestsRequest::Response RegistryService::list_untracked_ingests(
     if (ingest != nullptr) response.are_undone[ingest->id] = ingest->is_undone;
   }
   return response;
+}
+
+uint64_t RegistryService::record_shard_undos(const std::string& name, uint64_t hash) {
+  Lock lock = catalog_.acquire_lock();
+  catalog_.check_serving();
+  const Dataset* dataset = catalog_.get_catalog().find_dataset(name);
+  if (dataset == nullptr || !dataset->ingests.untracked_commit_time) return 0;
+  const uint64_t created_sequence = dataset->created_sequence;
+  const uint64_t next_hash = dataset->ingests.get_shard(hash).layout.last_hash + 1;
+  WriteRegistry change{.dataset = name};
+  IngestLookup lookup(index_, lock, name);
+  for (const auto& [key, value] : index_.read_shard(lock, name, hash)) {
+    const auto* ingest = std::get_if<IngestRecord>(&value.content);
+    if (ingest != nullptr && ingest->is_undone && !lookup.find_registry_entry(make_undo_key(ingest->id)))
+      change.entries.push_back({.key = make_undo_key(ingest->id)});
+  }
+  catalog_.check_serving();
+  dataset = catalog_.get_catalog().find_dataset(name);
+  if (dataset == nullptr || dataset->created_sequence != created_sequence) return 0;
+  if (!change.entries.empty()) catalog_.append_change(std::move(change));
+  return next_hash;
+}
+
+void RegistryService::record_earlier_undos(const std::stop_token& stop_token) {
+  std::map<std::string, uint64_t> next_hashes;  // By dataset.
+  while (sleep_unless_stopped(20ms, stop_token)) {
+    const Lock lock = catalog_.acquire_lock();
+    if (!catalog_.is_serving()) continue;
+    if (catalog_.get_catalog().feature_version >= 7) return;
+    for (const std::string& name : catalog_.get_catalog().datasets | std::views::keys) next_hashes[name] = 0;
+    break;
+  }
+  do {
+    for (auto entry = next_hashes.begin(); entry != next_hashes.end() && !stop_token.stop_requested();) {
+      auto& [name, hash] = *entry;
+      try {
+        hash = record_shard_undos(name, hash);
+        if (hash == 0) entry = next_hashes.erase(entry);
+      } catch (const std::exception& error) {
+        spdlog::debug("undo_scan_failed dataset={} error={}", name, error.what());
+        ++entry;
+      }
+    }
+  } while (!next_hashes.empty() && sleep_unless_stopped(500ms, stop_token));
 }
 
 EmptyMessage RegistryService::write_entries(const WriteRegistryRequest& request) {

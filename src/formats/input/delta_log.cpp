@@ -202,6 +202,7 @@ class LogReplay {
     check_protocol(protocol_);
     check_column_mapping(metadata_);
     const auto version = std::make_shared<LoggedTableVersion>();
+    if (const json id = get_member(metadata_, "id"); id.is_string()) version->table_id = id.get<std::string>();
     std::set<std::string> string_columns;
     for (const json& field : list_schema_fields(metadata_)) {
       version->column_names.push_back(field.at("name").get<std::string>());

@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "base/hash.h"
+
 namespace tercet {
 namespace {
 
@@ -33,7 +35,7 @@ ColumnRanges parse_column_ranges(std::string_view statistics) {
   for (const auto& [name, null_count] : document["nullCount"].items()) {
     const std::optional<double> min = parse_bound(document["minValues"][name]);
     const std::optional<double> max = parse_bound(document["maxValues"][name]);
-    if (null_count == 0 && min && max) ranges.push_back({std::hash<std::string>()(name), *min, *max});
+    if (null_count == 0 && min && max) ranges.push_back({hash_bytes(view_bytes(name)), *min, *max});
   }
   return ranges;
 }

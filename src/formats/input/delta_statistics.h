@@ -1,13 +1,14 @@
 // The statistics of a Delta Lake file, which can prove that two files have no equal row.
 #pragma once
 
+#include <cstdint>
 #include <string_view>
 #include <vector>
 
 namespace tercet {
 
 struct ColumnRange {
-  size_t name_hash = 0;
+  uint64_t name_hash = 0;  // The file registry stores it.
   double min = 0;
   double max = 0;
 };

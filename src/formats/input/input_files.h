@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/file.h"
+#include "formats/input/delta_statistics.h"
 #include "record/schema.h"
 
 namespace tercet {
@@ -18,6 +19,7 @@ struct PartitionField {
 
 // What the log says about the latest version of a table.
 struct LoggedTableVersion {
+  std::string table_id;  // Empty if the log has none.
   std::set<std::string> file_paths;
   std::vector<std::string> column_names;  // Empty if the log has no schema.
 };
@@ -38,10 +40,11 @@ struct InputFile {
   bool may_be_empty = true;
   std::optional<uint64_t> size;  // Absent for a pipe.
   std::string canonical_path;    // Empty unless it is a regular file with a name.
-  // These three are set if the log of a table format lists the file.
+  // These four are set if the log of a table format lists the file.
   std::string table_directory;
   std::shared_ptr<const LoggedTableVersion> table_version;
   RowProvenance provenance;
+  ColumnRanges column_ranges;
 };
 
 struct InputFiles {

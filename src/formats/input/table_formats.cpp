@@ -145,6 +145,7 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
     file.table_directory = table->directory;
     file.table_version = snapshot.version;
     file.provenance = logged_file.provenance;
+    file.column_ranges = logged_file.column_ranges;
     resolved_paths_.insert(path);
     break;
   }
