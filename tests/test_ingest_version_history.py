@@ -401,3 +401,11 @@ def test_a_much_larger_retraction_cancels_a_file(spool, options):
     retract_files(spool, {"x": [*range(100, 50_000), 1, 2, *range(50_000, 100_000)]}, *options)
     assert try_store_file(spool, "other.csv", [3, 4, 5])[0] == 0
     assert "undone or retracted" in try_store_file(spool, "log.csv", [1, 2, 6])[1]
+
+
+def test_a_renamed_file_is_edited_after_its_duplicate_was_retracted(spool):
+    store_duplicate(spool)
+    rename_file(spool, "log.csv", "log-1.csv")
+    spool.store_new()
+    retract_files(spool, {"x": [1, 2, 3]})
+    assert "still has records" in try_store_file(spool, "log-1.csv", [9, 2, 3])[1]

@@ -47,13 +47,14 @@ def test_the_files_of_the_previous_release_grow(cluster, state):
         assert read_net_values(spool) == list(range(1, 8)), dataset
 
 
-def test_a_log_that_was_corrected_before_finalize_grows(cluster):
+@pytest.mark.parametrize("retractions", [{"x": [1, 2, 3, 4]}, {"x": [1], "y": [2, 3, 4]}], ids=["whole", "parts"])
+def test_a_log_that_was_corrected_before_finalize_grows(cluster, retractions):
     spool = Spool(cluster)
-    store_file(spool, "log.csv", [1, 2, 3])
-    retract_files(spool, {"x": [1, 2, 3]})
-    store_file(spool, "log.csv", [1, 9, 3])
-    store_file(spool, "log.csv", [1, 9, 3, 4])
-    assert read_net_values(spool) == [1, 3, 4, 9]
+    store_file(spool, "log.csv", [1, 2, 3, 4])
+    retract_files(spool, retractions)
+    store_file(spool, "log.csv", [1, 2, 3, 9])
+    store_file(spool, "log.csv", [1, 2, 3, 9, 10])
+    assert read_net_values(spool) == [1, 2, 3, 9, 10]
 
 
 @mark_open_bug("release 0.4.0 kept only the last version of a grown file")

@@ -81,8 +81,7 @@ void StoredCounts::add_diverged_retractions(std::span<const RegistryMatch> versi
   std::set<uint64_t> visited_checksums = prefix_checksums;
   for (size_t index = versions.size(); index-- > 0;) {
     const FileVersion& version = versions[index].version.value();
-    if (!version.is_appended || is_copy_version(version) || !visited_checksums.insert(version.checksum).second)
-      continue;
+    if (is_copy_version(version) || !visited_checksums.insert(version.checksum).second) continue;
     int64_t retraction_count = attributor_.attribute_events(version).retraction_count;
     if (retraction_count == 0) continue;
     retraction_count -= std::ranges::count_if(versions, [&](const RegistryMatch& match) {

@@ -159,7 +159,7 @@ class EventWriter {
       size = registry_.get_counter(make_event_count_key(digest));
       latest = match->version;
     }
-    if (latest) entries_.push_back({make_event_key(digest, size++), *std::exchange(latest, std::nullopt)});
+    if (latest) entries_.push_back({make_event_key(digest, size++), std::exchange(latest, std::nullopt)});
     if (event.path == kStoreEventPath) return entries_.push_back({make_event_key(digest, size++), std::move(event)});
     latest = std::move(event);
   }
@@ -209,8 +209,8 @@ void RetractionIndex::fetch_log(uint32_t added_column_count, uint64_t file_count
   std::set<RecordDigest> digests;
   for (const RegistryKey& key : keys) digests.insert_range(read_log(key, registry_));
   fetch_events(digests, registry_);
-  std::vector<RegistryKey> content_keys;
-  for (const auto [count, checksum] : digests) content_keys.push_back(make_content_key(count, checksum));
+  const auto make_key = [](RecordDigest digest) { return make_content_key(digest.count, digest.checksum); };
+  const std::vector content_keys(std::from_range, digests | std::views::transform(make_key));
   registry_.fetch_entries(content_keys);
   for (const auto& [digest, content_key] : std::views::zip(digests, content_keys)) {
     const FileVersion* retraction = find_last_retraction(digest, registry_);

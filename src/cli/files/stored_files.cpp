@@ -84,17 +84,20 @@ void fetch_removed_histories(std::span<const TrackedFile> files, RegistryView& r
   if (!versions.empty()) fetch_histories(versions, files.front(), registry);
 }
 
-// The last `version` from the path of `file` was undone or retracted. Returns the shortest one from that path with all
-// its records that the dataset still has.
+// The last `version` from the path of `file` was undone or retracted. Returns the version of that file which ends with
+// the last of its records that the dataset still has.
 std::optional<FileVersion> find_live_version(const TrackedFile& file, const FileVersion& version,
                                              const RegistryView& registry) {
   std::vector<RegistryMatch> history = list_related_versions(version, file, registry);
+  const auto is_own_version = [&](const FileVersion& stored) {
+    return stored.path == file.input.canonical_path || have_same_origin(stored, version);
+  };
   std::erase_if(history, [&](const RegistryMatch& match) {
-    return match.version.value().checksum == version.checksum && match.version->path != file.input.canonical_path;
+    return match.version.value().checksum == version.checksum && !is_own_version(*match.version);
   });
   const uint64_t live_end = count_version_records(version, history, registry).get_live_end();
   for (auto& [stored, is_undone] : history | std::views::reverse) {
-    if (is_undone || stored.value().record_count != live_end || stored->path != file.input.canonical_path) continue;
+    if (is_undone || stored.value().record_count != live_end || !is_own_version(*stored)) continue;
     stored->scattered_checksums = version.scattered_checksums;  // Only the path's version has these.
     return stored;
   }
