@@ -11,13 +11,30 @@ check the files in many system calls, and skip what is missing.
 | Option | Assessment |
 | --- | --- |
 | `DIR` as a link to a versioned directory | Helps only a reader that resolves the link once. One that passes the whole path in each call sees an exchange. Not built. |
-| The export's key in each partition's name | Safe for any pause, but breaks `DIR/NAME=VALUE/` and Hive's values. Not built again. |
-| Refuse to replace a partitioned export without a flag | Safe for any pause, but the documented nightly command would fail on its second night, and with the flag nothing would be gained. Not built. |
+| The export's key in each partition's name | [Built and rejected](#the-two-options-for-any-pause). |
+| Refuse to replace a partitioned export without a flag | [Built and rejected](#the-two-options-for-any-pause). |
 | Markers after the exchange | Fails the reader that the new manifest triggers. Not built again. |
 | Markers and all new names, 1 s before the markers disappear | **Chosen**, for both kinds of replacement. |
 
 A reader whose listing starts before the markers are complete, and ends within 1 s, sees a marker or only the old export. One that
 starts later finds every new partition and name. It then fails on a marker or an old name, or skips those and has the whole new export.
+
+## The two options for any pause
+
+Both were built into the client for N12 and N13, and then removed. An export of 50 rows in the partitions {0, 1} was replaced by one of 75 rows in {1, 2, 3},
+while three readers paused. Each variant ran once, since the order is fixed.
+
+| | As released | The key in each partition's name | Refuse the replacement |
+| --- | --- | --- | --- |
+| The second night's exit status | 0 | 0 | **1**, and the old rows stay |
+| A reader that has listed the partitions | **25 rows** | No rows | The old export |
+| One that has read the first partition | **A mix of both** | **25 rows** | The old export |
+| One that has opened a partition's directory | **No file** | **No file** | Its file |
+| The values that DuckDB takes from the paths | `1` | **`1~a3c96a8c4d550f02`** | Unchanged |
+
+So the key is not safe for any pause. It protects one of the three readers, the test of a bucket's paged listing still fails with it, and it makes every Hive
+reader's values wrong, without any pause. The refusal is safe only because nothing is replaced: it fails each later night of a partitioned export, which includes every
+incremental one, and a flag that permits the replacement brings all three errors back. **N12 and N13 stay open.**
 
 ## No layout protects every reader
 

@@ -19,7 +19,8 @@ ROLES = ["read", "ingest", "admin"]
 PROCESS_IDS = ["coordinator-0", "worker-0", "metadata-0", "exporter-0"]
 # The expected permissions. The role admin has those of the other two, and every route.
 OPERATION_PATTERNS = {
-    "read": r"GET (?!/v1/tokens).*|\w+ /v1/(plan|query|missed-publications|batches/.*|jobs/.*)|segment\.read|part\.(read|relay)"
+    "read": r"GET (?!/v1/tokens).*|\w+ /v1/(plan|query|missed-publications|batches/.*|jobs/.*)"
+    r"|segment\.read|part\.(read|relay)"
     r"|export\.(directory|parts|ping|read_late_rows|renew_leases)|metadata\.read_status"
     r"|process\.(find_foreign_directory|read_version)",
     "ingest": r"GET /health|GET /openapi\.json|POST /v1/uploads/.*|segment\.write",
