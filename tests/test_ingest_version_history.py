@@ -3,9 +3,11 @@
 import gzip
 
 import pytest
+from support.storage import configure_storage
+from test_add_column import add_column
 from test_ingest import ingest_within_memory_limit
 from test_ingest_retractions import read_net_values, retract_files
-from test_ingest_skip_stored import Spool
+from test_ingest_skip_stored import Spool, forget_ingests
 
 
 @pytest.fixture(scope="module")
@@ -162,10 +164,7 @@ def test_a_file_with_a_retracted_duplicate_is_not_reported_as_retracted(spool, t
         store_file(spool, "other.csv", range(1000, 1256))
         retract_files(spool, {str(value): [value] for value in range(1000, 1256)})
     status, output = try_store_file(spool, "log.csv", [1, 2, 3, 4])
-    assert status == (0 if trigger == "undone_retraction" else 2)
-    if trigger == "later_retractions":
-        assert "some or all of them were undone or retracted" in output
-        store_file(spool, "log.csv", [4], "--store-rewritten")
+    assert status == 0, output
     assert read_net_values(spool) == [1, 2, 3, 4]
 
 
@@ -177,3 +176,228 @@ def test_a_copy_of_a_log_with_many_versions_grows(spool):
     status, _ = try_store_file(spool, "b.csv", [*range(66), 500, 501])
     values = spool.read_values()
     assert (status, values) == (0, [*range(67), 500, 501])
+
+
+def run_history(spool, steps):
+    """Run `steps` on log.csv, which has [1, 2, 3]. The batch ID of each is its index, and a number undoes that step."""
+    spool.write_file("log.csv", [1, 2, 3])
+    spool.write_file("_other.csv", [50])
+    for index, step in enumerate(steps):
+        if step == "store":
+            spool.run_ingest("--batch-id", index)
+        elif step == "retract":
+            retract_files(spool, {"x": [1, 2, 3]}, "--batch-id", index)
+        elif step == "retract_parts":
+            retract_files(spool, {"y": [1, 2], "z": [3]}, "--batch-id", index)
+        elif step == "other":
+            spool.cluster.run_command("ingest", spool.dataset, spool.directory / "_other.csv", "--batch-id", "other")
+            retract_files(spool, {"other": [50]})
+        else:
+            undo_batch(spool, step)
+
+
+# The steps, and how often the dataset then has the records.
+HISTORIES = [
+    (["store", "retract", "store", 2], 0),
+    (["store", "retract_parts", "store", 2], 0),
+    (["store", "retract", "store", "store", 2], 1),
+    (["store", "retract", "store", "retract", 3], 1),
+    (["store", "retract", "store", "retract", 1], 1),
+    (["store", "store", 1, "retract", 3], 1),
+    (["store", "store", "retract", 1], 0),
+    (["store", "store", "retract", "retract", 3], 1),
+    (["store", "store", "retract", 2, "other", "retract"], 1),
+    (["store", "store", "retract"], 1),
+    (["store", "store", 1], 1),
+]
+
+
+@pytest.mark.parametrize("values", [[1, 2, 3, 4], [1, 9, 3], [9, 2, 3]], ids=["grown", "edited", "first_row_edited"])
+@pytest.mark.parametrize(("steps", "stored_count"), HISTORIES, ids=lambda value: str(value).replace(" ", ""))
+def test_stores_retractions_and_undos_of_one_file_are_counted(spool, steps, stored_count, values):
+    run_history(spool, steps)
+    status, output = try_store_file(spool, "log.csv", values)
+    is_grown = len(values) == 4
+    assert status == (0 if is_grown == (stored_count > 0) else 2), output
+    if status == 2 and is_grown:
+        assert "ingest it alone without --skip-stored" in output
+        spool.run_ingest()
+    assert read_net_values(spool) == ([1, 2, 3] if stored_count > 0 and not is_grown else sorted(values))
+
+
+def test_an_edit_is_refused_after_the_undo_of_a_longer_version_that_was_stored_in_full(spool):
+    store_file(spool, "log.csv", [1, 2])
+    spool.write_file("log.csv", [1, 2, 3])
+    spool.run_ingest("--batch-id", "second")
+    undo_batch(spool, "second")
+    assert try_store_file(spool, "log.csv", [1, 9, 3])[0] == 2
+    assert spool.read_values() == [1, 2]
+
+
+def test_the_retraction_of_a_version_that_was_stored_in_full_leaves_the_earlier_one(spool):
+    store_file(spool, "log.csv", [1, 2])
+    spool.write_file("log.csv", [1, 2, 3])
+    spool.run_ingest("--batch-id", "second")
+    retract_files(spool, {"x": [1, 2, 3]})
+    assert "its records 3 to 3 were undone or retracted" in try_store_file(spool, "log.csv", [1, 2, 3, 4])[1]
+
+
+def test_a_retraction_of_two_files_is_noticed_after_hundreds_of_later_ones(spool):
+    store_file(spool, "other.csv", range(1000, 1600))
+    store_file(spool, "log.csv", [1, 2])
+    retract_files(spool, {"x": [1, 2, 1000]})
+    for values in (range(1001, 1300), [1300], range(1301, 1600)):
+        retract_files(spool, {str(value): [value] for value in values})
+    assert "undone or retracted" in try_store_file(spool, "log.csv", [1, 2, 3])[1]
+
+
+def forget_earlier_ingests(spool):
+    forget_ingests(spool.cluster, spool.dataset)
+    configure_storage(spool.cluster, batch_retention_seconds=100_000)
+
+
+@pytest.mark.parametrize("is_displaced", [False, True])
+@pytest.mark.parametrize("are_undone", [(False, True, False), (True, False, True), (True, True, False)], ids=str)
+def test_each_ingest_of_a_reused_batch_id_has_its_own_undo(spool, are_undone, is_displaced):
+    logs = {f"{index}.csv": [0 if is_displaced else index, 10 * index] for index in range(1, 4)}
+    for (name, values), is_undone in zip(logs.items(), are_undone, strict=True):
+        store_file(spool, name, values, "--batch-id", "reused")
+        if is_undone:
+            undo_batch(spool, "reused")
+        if name != "3.csv":
+            forget_earlier_ingests(spool)
+    for _ in range(2):
+        for (name, values), is_undone in zip(logs.items(), are_undone, strict=True):
+            status, output = try_store_file(spool, name, [*values, values[-1] + 1])
+            assert status == (2 if is_undone else 0), output
+            if is_undone:
+                assert "undone since" in output
+                spool.write_file(name, values)
+            else:
+                values.append(values[-1] + 1)
+        forget_earlier_ingests(spool)
+    live_logs = [values for values, is_undone in zip(logs.values(), are_undone, strict=True) if not is_undone]
+    assert spool.read_values() == sorted(value for values in live_logs for value in values)
+
+
+def test_a_log_grows_while_a_shorter_file_with_its_start_arrives(spool):
+    store_file(spool, "log.csv", [7, 8])
+    spool.write_file("log.csv", [7, 8, 9, 10])
+    spool.write_file("copy.csv", [7, 8, 9])
+    store_file(spool, "other.csv", [7, 8, 30])
+    assert spool.read_values() == [7, 7, 8, 8, 9, 10, 30]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_new_file_starts_with_an_early_version_of_a_log_that_was_stored_in_full_again(spool, is_replaced):
+    store_file(spool, "log.csv", [7, 8])
+    spool.write_file("_log.csv" if is_replaced else "log.csv", [7, 8, 9, 10])
+    if is_replaced:
+        rename_file(spool, "_log.csv", "log.csv")
+    spool.run_ingest("--batch-id", "second")
+    store_file(spool, "other.csv", [7, 8, 30])
+    assert spool.read_values() == [7, 7, 7, 8, 8, 8, 9, 10, 30]
+
+
+def test_a_rotated_log_grows_after_another_with_its_start_was_stored_in_full(spool):
+    store_file(spool, "log.csv", [7, 8])
+    rename_file(spool, "log.csv", "_old.csv")
+    spool.write_file("log.csv", [7, 8, 30])
+    spool.run_ingest("--batch-id", "second")
+    rename_file(spool, "_old.csv", "old.csv")
+    store_file(spool, "old.csv", [7, 8, 9])
+    assert spool.read_values() == [7, 7, 8, 8, 9, 30]
+
+
+@pytest.mark.parametrize("is_original_stored", [False, True])
+def test_one_of_two_reordered_copies_grows_after_a_retraction(spool, is_original_stored):
+    spool.write_file("a.csv", [1, 2, 3])
+    if is_original_stored:
+        spool.store_new()
+    spool.write_file("b.csv", [3, 2, 1])
+    store_file(spool, "c.csv", [3, 2, 1])
+    retract_files(spool, {"x": [1, 2, 3]})
+    assert "retracted since" in try_store_file(spool, "b.csv", [3, 2, 1, 4])[1]
+
+
+def test_a_reordered_copy_grows_and_is_rotated(spool):
+    store_file(spool, "a.csv", [0, 1, 2, 3])
+    store_file(spool, "b.csv", [0, 3, 1, 2])
+    store_file(spool, "other.csv", [0, 50, 51])
+    rename_file(spool, "b.csv", "b-1.csv")
+    store_file(spool, "b-1.csv", [0, 3, 1, 2, 4])
+    assert spool.read_values() == [0, 0, 1, 2, 3, 4, 50, 51]
+
+
+@pytest.mark.parametrize("values", [[3, 2, 1, 0], [0, 3, 2, 1]], ids=["other_start", "same_start"])
+@pytest.mark.parametrize("history", ["live", "undone_part", "forgotten_undo"])
+def test_a_reordered_copy_that_grows_is_refused_unless_its_original_is_known_to_be_whole(spool, history, values):
+    store_file(spool, "a.csv", range(4 if history == "forgotten_undo" else 2), "--batch-id", "first")
+    store_file(spool, "a.csv", range(4))
+    if history != "live":
+        undo_batch(spool, "first")
+    if history == "forgotten_undo":
+        forget_earlier_ingests(spool)
+    store_file(spool, "b.csv", values)
+    status, output = try_store_file(spool, "b.csv", [*values, 4])
+    assert status == 2 and "delete those rows" in output
+    store_file(spool, "b.csv", [4])
+    assert spool.read_values() == {"live": [0, 1, 2, 3, 4], "undone_part": [2, 3, 4], "forgotten_undo": [4]}[history]
+
+
+def test_a_log_grows_after_a_similar_log_returned_with_another_inode(spool):
+    store_file(spool, "log.csv", [0, 1, 2, 3])
+    rename_file(spool, "log.csv", "_a.csv")
+    store_file(spool, "log.csv", [0, 1, 2, 9], "--store-rewritten")
+    rename_file(spool, "log.csv", "_b.csv")
+    store_file(spool, "log.csv", [0, 1, 2, 3, 4], "--store-rewritten")
+    rename_file(spool, "_b.csv", "b.csv")
+    store_file(spool, "b.csv", [0, 1, 2, 9, 10])
+    assert spool.read_values() == [0, 0, 1, 1, 2, 2, 3, 4, 9, 10]
+
+
+def test_a_file_grows_whose_records_were_retracted_from_another_before(spool):
+    store_file(spool, "other.csv", [9, 1, 2])
+    retract_files(spool, {"x": [1, 2]})
+    store_file(spool, "log.csv", [1, 2])
+    store_file(spool, "log.csv", [1, 2, 3])
+    assert read_net_values(spool) == [1, 2, 3, 9]
+
+
+def test_a_file_grows_after_its_retracted_records_were_stored_again_in_another_order(spool):
+    store_file(spool, "log.csv", [1, 2])
+    retract_files(spool, {"x": [1, 2]})
+    spool.cluster.run_command("ingest", spool.dataset, spool.write_file("_again.csv", [2, 1]), "--batch-id", "again")
+    store_file(spool, "log.csv", [1, 2, 3])
+    assert read_net_values(spool) == [1, 2, 3]
+
+
+def test_a_file_grows_after_a_grown_retraction_and_its_repetition(spool):
+    for values in ([1, 2], [1, 2, 3]):
+        store_file(spool, "log.csv", values)
+    for values in ([1, 2], [1, 2, 3]):
+        retract_files(spool, {"x": values}, "--skip-stored")
+    spool.write_file("log.csv", [1, 2, 3, 4])
+    spool.run_ingest()
+    store_file(spool, "log.csv", [1, 2, 3, 4, 5])
+    assert read_net_values(spool) == [1, 2, 3, 4, 5]
+
+
+def test_the_undo_of_a_part_is_noticed_after_a_retraction_and_a_repetition(spool):
+    store_file(spool, "log.csv", [1])
+    store_file(spool, "log.csv", [1, 2], "--batch-id", "part")
+    retract_files(spool, {"x": [1, 2]})
+    spool.run_ingest("--batch-id", "again")
+    undo_batch(spool, "part")
+    assert "its records 2 to 2 were undone" in try_store_file(spool, "log.csv", [1, 2, 3])[1]
+
+
+@pytest.mark.parametrize("options", [[], ["--batch-id", "large"]], ids=str)
+def test_a_much_larger_retraction_cancels_a_file(spool, options):
+    spool.write_file("other.csv", [3, 4])
+    store_file(spool, "log.csv", [1, 2])
+    if options:
+        add_column(spool, "rack")
+    retract_files(spool, {"x": [*range(100, 50_000), 1, 2, *range(50_000, 100_000)]}, *options)
+    assert try_store_file(spool, "other.csv", [3, 4, 5])[0] == 0
+    assert "undone or retracted" in try_store_file(spool, "log.csv", [1, 2, 6])[1]
