@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import socket
 import threading
 from unittest import mock
 
@@ -333,3 +334,15 @@ def test_an_outage_during_the_final_check_ends_the_command_at_its_first_job(mini
         gate.release_thread()
         assert "Outage" in cluster.finish_command(process, expected_status=1).stderr
     assert len(requests) < len(jobs)
+
+
+def test_the_retries_of_a_silent_endpoint_end_by_their_timeout(cluster):
+    """Each attempt takes 15 s, and the variable shortens the timeout from two minutes to 3 s."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        variables = {
+            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.getsockname()[1]}",
+            "TERCET_SHORTEN_S3_RETRIES": "1",
+        }
+        with mock.patch.dict(cluster.environment, variables):
+            result = cluster.run_command("ingest", "flows", "s3://lake/incoming", expected_status=1)
+    assert "cannot list s3://lake/incoming" in result.stderr

@@ -1,15 +1,10 @@
 """Open bugs of the clients. Each test fails on its last assertion. A refusal satisfies the tests of wrong values."""
 
-import contextlib
 import json
-import re
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-import numpy as np
-import pyarrow as pa
 import pytest
-from support.cluster import TERCET_PROGRAM, is_sanitized_build, wait_until
+from support.cluster import TERCET_PROGRAM
 from support.listing_proxy import run_listing_proxy
 from support.minio import Minio, set_aws_environment
 from support.open_bugs import mark_open_bug, raise_as_bug
@@ -33,19 +28,6 @@ def minio(tmp_path, monkeypatch):
     finally:
         minio.kill_server()
         minio.reservation.close()
-
-
-def measure_peak_kibibytes(process):
-    """Return the last VmHWM of `process` before it ends."""
-    peaks = [0]
-
-    def has_ended():
-        with contextlib.suppress(OSError):
-            peaks.extend(map(int, re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())))
-        return process.poll() is not None
-
-    wait_until(has_ended, "the command ends")
-    return max(peaks)
 
 
 def try_ingest_column(client, ingest, dataset, source, column, **options):
@@ -80,26 +62,6 @@ def test_an_inaccessible_delta_log_admits_no_removed_file(client, minio, monkeyp
         numbers = try_ingest_column(client, client.ingest_files, "delta", f"{url}/site=a", "number")
     with raise_as_bug():
         assert numbers in (None, [2])
-
-
-@pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer adds memory")
-@mark_open_bug("overlapping merges each exceed a task's 22 MiB", is_strict=False)
-def test_merges_in_a_bucket_keep_the_client_under_512_mib(minio, start_cluster):
-    cluster = start_cluster(memory="512MiB")  # Its environment has the endpoint of `minio`.
-    generator = np.random.default_rng(1)
-    options = ["--key", "time", "--partition-by", "time/1d", "--incremental", "--output", f"s3://{BUCKET}/export"]
-    for row_count in [2_400_000, 240_000]:
-        times = 1_767_225_600_000 + generator.integers(16 * 86_400_000, size=row_count)
-        columns = {"time": pa.array(times, pa.timestamp("ms", "UTC"))}
-        columns |= {f"random_{index}": generator.integers(1 << 63, size=row_count) for index in range(4)}
-        values = generator.integers(1 << 63, size=1 << 16)
-        columns |= {f"repeated_{index}": values[generator.zipf(1.1, row_count) % len(values)] for index in range(10)}
-        cluster.run_command("ingest", "events", cluster.write_table(pa.table(columns)))
-        process = cluster.start_command("sort", "events", *options)
-        peak_kibibytes = measure_peak_kibibytes(process)
-        cluster.finish_command(process)
-    with raise_as_bug():
-        assert peak_kibibytes < 512 << 10
 
 
 def test_an_empty_response_does_not_end_the_listing_of_an_ingest(client, minio, monkeypatch):

@@ -7,7 +7,9 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <cstdio>
+#include <cstdlib>
 #include <random>
 #include <thread>
 
@@ -72,14 +74,28 @@ inline void report_retries(const Aws::S3::S3Error& error) {
   std::fprintf(stderr, "warning: retrying an S3 request for about two minutes: %s\n", error.GetMessage().c_str());
 }
 
-// Calls `send_attempt` with exponential backoff and jitter for about two minutes, in which a server can restart.
+// A server can restart within this time. This module cannot evaluate failpoints, so a test sets a variable.
+inline std::chrono::seconds get_retry_timeout() {
+#ifdef TERCET_FAILPOINTS
+  if (std::getenv("TERCET_SHORTEN_S3_RETRIES") != nullptr) return std::chrono::seconds(3);
+#endif
+  return std::chrono::minutes(2);
+}
+
+// Calls `send_attempt` with exponential backoff and jitter. The timeout starts with the first failure, since one
+// transfer can take longer.
 auto retry_request(const auto& send_attempt) {
-  constexpr int kMaxRetryCount = 85;
-  constexpr int kSilentRetryCount = 7;
+  constexpr std::chrono::seconds kSilentRetryTime(3);
+  std::chrono::steady_clock::time_point first_failure_time;
   for (int retry_count = 0;; ++retry_count) {
+    const auto start_time = std::chrono::steady_clock::now();
     auto outcome = send_attempt();
-    if (!classify_response(outcome) || retry_count == kMaxRetryCount) return outcome;
-    if (retry_count == kSilentRetryCount) report_retries(outcome.GetError());
+    if (!classify_response(outcome)) return outcome;
+    const auto end_time = std::chrono::steady_clock::now();
+    if (retry_count == 0) first_failure_time = end_time;
+    // The last attempt starts after the timeout, so that a pause of this process does not fail a request.
+    if (start_time - first_failure_time >= get_retry_timeout()) return outcome;
+    if (end_time - first_failure_time >= kSilentRetryTime) report_retries(outcome.GetError());
     const int max_delay_ms = std::min(50 << std::min(retry_count, 6), 2000);
     std::random_device device;
     std::this_thread::sleep_for(

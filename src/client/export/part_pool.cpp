@@ -14,6 +14,8 @@ namespace {
 
 // Mostly the mapped pages of Arrow and its dependencies.
 constexpr size_t kProcessOverheadBytes = 64 * kMiB;
+// Beside its output, a merge holds a row group of the kept file, its decoded dictionaries, and a chunk of late rows.
+constexpr size_t kMergeInputBytes = 24 * kMiB;
 
 // The calling thread's writer keeps its buffers from one part to the next.
 std::unique_ptr<RecordWriter>& get_cached_writer() {
@@ -63,29 +65,41 @@ void export_part(RpcClient& client, const PartTask& task, PartStager& stager, co
   evaluate_failpoint("export.after_part");
 }
 
-// Two threads per CPU keep it busy while one waits for the disk or the network.
-size_t choose_thread_count(size_t cpu_count, size_t memory_bytes) {
+// An upload buffers one upload part of its file, and one of its late rows.
+size_t get_task_bytes(bool has_uploads) { return kRecordWriterMemoryBytes + (has_uploads ? 2 * kUploadPartBytes : 0); }
+
+// Returns the memory of all tasks, which is at least that of one.
+size_t get_usable_bytes(size_t memory_bytes, bool has_uploads) {
   constexpr size_t kMinMemoryBytes = kProcessOverheadBytes + kRecordWriterMemoryBytes;
   check_input(memory_bytes >= kMinMemoryBytes, "memory_bytes={} is below the {} that an export needs", memory_bytes,
               kMinMemoryBytes);
-  return std::min(2 * cpu_count, (memory_bytes - kProcessOverheadBytes) / kRecordWriterMemoryBytes);
-}
-
-// A task mostly waits for the server. It buffers one upload part of its file, and one of its late rows.
-size_t choose_upload_thread_count(size_t cpu_count, size_t memory_bytes) {
-  constexpr size_t kOverheadBytes = kProcessOverheadBytes + 32 * kMiB;  // With AWS's libraries.
-  constexpr size_t kTaskBytes = kRecordWriterMemoryBytes + 2 * kUploadPartBytes;
-  return std::min(4 * choose_thread_count(cpu_count, memory_bytes),
-                  (std::max(memory_bytes, kOverheadBytes + kTaskBytes) - kOverheadBytes) / kTaskBytes);
+  const size_t overhead_bytes = kProcessOverheadBytes + (has_uploads ? 32 * kMiB : 0);  // With AWS's libraries.
+  return std::max(memory_bytes, overhead_bytes + get_task_bytes(has_uploads)) - overhead_bytes;
 }
 
 }  // namespace
 
 PartPool::PartPool(RpcClient& rpc_client, size_t cpu_count, size_t memory_bytes, bool has_uploads)
     : rpc_client_(rpc_client),
-      thread_count_((has_uploads ? choose_upload_thread_count : choose_thread_count)(cpu_count, memory_bytes)),
+      task_bytes_(get_task_bytes(has_uploads)),
+      usable_bytes_(get_usable_bytes(memory_bytes, has_uploads)),
+      // Two threads per CPU keep it busy while one waits for the disk or the network. An upload mostly waits.
+      thread_count_(std::min((has_uploads ? 8 : 2) * cpu_count, usable_bytes_ / task_bytes_)),
       threads_(0, thread_count_) {
   set_page_pool_limit(memory_bytes - kProcessOverheadBytes);
+}
+
+void PartPool::reserve_memory(size_t size) {
+  const std::lock_guard queue_lock(queue_mutex_);
+  std::unique_lock lock(memory_mutex_);
+  memory_condition_.wait(lock, [&] { return reserved_bytes_ == 0 || reserved_bytes_ + size <= usable_bytes_; });
+  reserved_bytes_ += size;
+}
+
+void PartPool::release_memory(size_t size) {
+  const std::lock_guard lock(memory_mutex_);
+  reserved_bytes_ -= size;
+  memory_condition_.notify_one();
 }
 
 void PartPool::submit_task(PartTask task, std::stop_token stop_token, OutcomeHandler handle_outcome) {
@@ -95,12 +109,14 @@ void PartPool::submit_task(PartTask task, std::stop_token stop_token, OutcomeHan
         PartOutcome outcome{.task_id = task.task_id, .status = PartStatus::kStaged};
         bool is_fetching = true;
         std::unique_ptr<PartStager> stager;
+        if (task.merge) get_cached_writer().reset();  // The merge takes its memory.
+        const size_t size = task_bytes_ + (task.merge ? kMergeInputBytes : 0);
+        reserve_memory(size);
         try {
           if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the export was cancelled");
           stager = open_export_store(task.target)
                        ->create_stager(task.task_id, task.index, !task.layout.partition_levels.empty());
           if (task.merge) {
-            get_cached_writer().reset();  // The merge takes its memory.
             outcome.merge = run_merge_task(rpc_client_, task, *stager, stop_token);
           } else {
             export_part(rpc_client_, task, *stager, stop_token, is_fetching);
@@ -112,6 +128,7 @@ void PartPool::submit_task(PartTask task, std::stop_token stop_token, OutcomeHan
           outcome.error_message = exception.what();
           if (stager) stager->discard_files();
         }
+        release_memory(size);
         handle_outcome(std::move(outcome));
       });
 }

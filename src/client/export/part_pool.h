@@ -1,6 +1,9 @@
 // Fetches parts from workers and encodes them into a staging directory.
 #pragma once
 
+#include <condition_variable>
+#include <mutex>
+
 #include "client/export/merge_task.h"
 #include "protocol/export_reuse.h"
 #include "protocol/part.h"
@@ -56,8 +59,18 @@ class PartPool {
   void submit_task(PartTask task, std::stop_token stop_token, OutcomeHandler handle_outcome);
 
  private:
+  // Waits until `size` bytes are free, or no task runs.
+  void reserve_memory(size_t size);
+  void release_memory(size_t size);
+
   RpcClient& rpc_client_;
+  size_t task_bytes_;
+  size_t usable_bytes_;
   size_t thread_count_;
+  std::mutex queue_mutex_;  // Held by the one task that waits for memory, so that smaller ones do not pass it.
+  std::mutex memory_mutex_;
+  std::condition_variable memory_condition_;
+  size_t reserved_bytes_ = 0;
   ThreadPool threads_;
 };
 

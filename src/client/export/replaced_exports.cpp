@@ -17,7 +17,8 @@ constexpr Duration kLeaderTimeout = 3s;
 // A shared directory has no parts of a machine, and keeps its export until a client publishes the next.
 bool is_replaced(const Json& manifest, const MissedPublication& publication) {
   const auto has_machine = [](const Json& part) { return part.contains("machine"); };
-  return manifest.contains("parts") && std::ranges::any_of(manifest["parts"], has_machine) && get_manifest_generation(manifest) < publication.generation &&
+  return manifest.contains("parts") && std::ranges::any_of(manifest["parts"], has_machine) &&
+         get_manifest_generation(manifest) < publication.generation &&
          (publication.owner.empty() || publication.owner == get_manifest_string(manifest, kExportOwnerMember));
 }
 

@@ -10,7 +10,8 @@
 
 namespace tercet {
 
-// Removes the export in `directory` if `publication` replaces it. Throws kConflict if a client has locked the directory.
+// Removes the export in `directory` if `publication` replaces it. Throws kConflict if a client has locked the
+// directory.
 void remove_replaced_export(const Path& directory, const MissedPublication& publication);
 
 // Calls `apply` for each publication that this machine misses, and repeats it later if it throws. Returns once stopped.

@@ -1,6 +1,6 @@
 #include "coordinator/output/missed_publications.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "base/hash.h"
 #include "base/stored_record.h"
@@ -27,10 +27,8 @@ size_t estimate_record_bytes(const MissedPublicationRecord& record) {
 
 }  // namespace
 
-MissedPublicationTable::MissedPublicationTable(const ProcessConfig& config, MetadataStore& store,
-                                               HttpServer& http_server, RpcServer& rpc_server)
-    : store_(store),
-      exporter_machines_(std::from_range, std::views::transform(config.exporters, &WorkerEndpoint::machine)) {
+MissedPublicationTable::MissedPublicationTable(MetadataStore& store, HttpServer& http_server, RpcServer& rpc_server)
+    : store_(store) {
   store.read_prefix(kKeyPrefix, [&](const std::string& key, const Bytes& value) {
     records_[key] = decode_stored_record<MissedPublicationRecord>(value);
   });
@@ -46,9 +44,10 @@ MissedPublicationTable::MissedPublicationTable(const ProcessConfig& config, Meta
     add_publication(publication, {std::from_range, reader.read_strings("machines")});
     return Json::object();
   });
-  rpc_server.add_handler<ListMissedPublicationsRequest>(
-      HandlerKind::kInline,
-      [this](auto request, ByteSpan, Responder responder) { responder.send_response(list_publications(request.machine)); });
+  rpc_server.add_handler<ListMissedPublicationsRequest>(HandlerKind::kInline,
+                                                        [this](auto request, ByteSpan, Responder responder) {
+                                                          responder.send_response(list_publications(request.machine));
+                                                        });
   rpc_server.add_handler<ConfirmMissedPublicationsRequest>(
       HandlerKind::kBlocking, [this](auto request, ByteSpan, Responder responder) {
         confirm_publications(request);
@@ -64,7 +63,9 @@ void MissedPublicationTable::add_publication(const MissedPublication& publicatio
     record.publication.generation = std::max(publication.generation, entry->second.publication.generation);
     machines.insert_range(entry->second.machines);
   }
-  std::ranges::set_intersection(machines, exporter_machines_, std::back_inserter(record.machines));
+  record.machines.assign_range(machines);
+  check_input(estimate_record_bytes(record) <= kMaxStoredBytes / 2, "field \"machines\" exceeds {} bytes",
+              kMaxStoredBytes / 2);
   write_records({{key, record}});
 
   size_t size = 0;

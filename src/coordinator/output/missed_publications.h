@@ -22,8 +22,7 @@ struct MissedPublicationRecord {
 // It lives as long as the process.
 class MissedPublicationTable {
  public:
-  MissedPublicationTable(const ProcessConfig& config, MetadataStore& store, HttpServer& http_server,
-                         RpcServer& rpc_server);
+  MissedPublicationTable(MetadataStore& store, HttpServer& http_server, RpcServer& rpc_server);
 
  private:
   using Records = std::map<std::string, MissedPublicationRecord>;  // By etcd key.
@@ -35,7 +34,6 @@ class MissedPublicationTable {
   void write_records(const Records& changes);
 
   MetadataStore& store_;
-  std::set<std::string> exporter_machines_;
   std::mutex write_mutex_;
   std::mutex read_mutex_;  // Never held across I/O. A change of `records_` needs both.
   Records records_;
