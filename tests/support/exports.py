@@ -51,8 +51,11 @@ def check_manifest(directory):
         }
         for path in sorted(directory.glob("part-[0-9]*"))
     ]
-    # `version` is a bucket's ETag, which a downloaded file does not have.
-    assert [{key: part[key] for key in part if key != "version"} for part in manifest["parts"]] == actual_parts
+    if "publication_id" in manifest:  # A bucket's part has its ETag instead, which a downloaded file does not have.
+        for actual_part, part in zip(actual_parts, manifest["parts"], strict=True):
+            del actual_part["content_hash"]
+            actual_part["version"] = part["version"]
+    assert manifest["parts"] == actual_parts
     assert manifest["part_count"] == len(actual_parts)
     assert manifest["record_count"] == sum(part["record_count"] for part in actual_parts)
     return manifest
