@@ -95,6 +95,21 @@ def _check_time_objects(name: str, column: Any) -> None:
         raise ValueError(f"the column {name!r} mixes {' and '.join(type_names)}; convert its values to one type")
 
 
+def _keep_nanoseconds(array: Any, column: Any) -> Any:
+    """Return `array`, or a conversion of `column` if Arrow has cut its pandas objects to microseconds."""
+    import pandas as pd
+
+    value_type = array.type.value_type if pa.types.is_dictionary(array.type) else array.type
+    if getattr(value_type, "unit", None) != "us" or column.dtype not in (object, "category"):
+        return array
+    values = column.astype(object)
+    if not any(getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0) for value in values.dropna()):
+        return array
+    if pa.types.is_duration(value_type):
+        return pa.array(pd.to_timedelta(values))
+    return pa.array(pd.to_datetime(values, utc=value_type.tz is not None))
+
+
 def convert_data_frame(frame: Any) -> pa.Table:
     """Return a pandas DataFrame's columns and named index levels, without the levels that repeat a column."""
     names = [name for name in frame.index.names if name is not None and name not in frame.columns]
@@ -112,5 +127,7 @@ def convert_data_frame(frame: Any) -> pa.Table:
     table = pa.Table.from_pandas(frame, preserve_index=False)
     for position, field in enumerate(table.schema):
         if pa.types.is_temporal(field.type.value_type if pa.types.is_dictionary(field.type) else field.type):
-            _check_time_objects(field.name, frame.iloc[:, position])
+            column = frame.iloc[:, position]
+            _check_time_objects(field.name, column)
+            table = table.set_column(position, field.name, _keep_nanoseconds(table.column(position), column))
     return table

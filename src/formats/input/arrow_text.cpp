@@ -1,13 +1,11 @@
 #include "formats/input/arrow_text.h"
 
 #include <arrow/array.h>
-#include <arrow/array/builder_binary.h>
 
 #include <algorithm>
-#include <ranges>
+#include <cmath>
 
 #include "formats/input/arrow_column.h"
-#include "formats/input/byte_stream.h"
 #include "formats/input/table.h"
 #include "record/address.h"
 #include "record/value.h"
@@ -16,27 +14,6 @@ namespace tercet {
 namespace {
 
 using enum TypeKind;
-
-auto list_valid_rows(const arrow::Array& array) {
-  return std::views::iota(int64_t{0}, array.length()) |
-         std::views::filter([&array](int64_t row) { return array.IsValid(row); });
-}
-
-// A fixed-size string is padded with zero bytes.
-std::string_view get_unpadded_text(const arrow::Array& array, size_t row) {
-  const std::string_view bytes = get_bytes(array, row);
-  return array.type_id() == arrow::Type::FIXED_SIZE_BINARY ? bytes.substr(0, bytes.find_last_not_of('\0') + 1) : bytes;
-}
-
-// Returns a string array with the nulls of `array`, and otherwise `get_text(row)`.
-template <class GetText>
-ArrayPointer build_strings(const arrow::Array& array, GetText get_text) {
-  arrow::LargeStringBuilder builder(arrow::system_memory_pool());
-  for (int64_t row = 0; row < array.length(); ++row) {
-    check_read_status(array.IsNull(row) ? builder.AppendNull() : builder.Append(get_text(row)));
-  }
-  return take_read_result(builder.Finish());
-}
 
 // The whole array decides, because one value of 16 bytes can be both an address and the text of another.
 // A value of 4 bytes is no evidence: "::11" is also 58.58.49.49.
@@ -66,6 +43,16 @@ std::string_view get_bytes(const arrow::Array& array, size_t row) {
   return array.type_id() == arrow::Type::FIXED_SIZE_BINARY
              ? static_cast<const arrow::FixedSizeBinaryArray&>(array).GetView(row)
              : static_cast<const arrow::LargeBinaryArray&>(array).GetView(row);
+}
+
+std::string_view get_unpadded_text(const arrow::Array& array, size_t row) {
+  const std::string_view bytes = get_bytes(array, row);
+  return array.type_id() == arrow::Type::FIXED_SIZE_BINARY ? bytes.substr(0, bytes.find_last_not_of('\0') + 1) : bytes;
+}
+
+bool is_nan(const arrow::Array& array, size_t row) {
+  if (array.type_id() == arrow::Type::FLOAT) return std::isnan(static_cast<const arrow::FloatArray&>(array).Value(row));
+  return array.type_id() == arrow::Type::DOUBLE && std::isnan(static_cast<const arrow::DoubleArray&>(array).Value(row));
 }
 
 bool holds_printable_text(const arrow::Array& array) {

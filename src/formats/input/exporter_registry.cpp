@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "formats/input/field_parser.h"
 #include "record/address.h"
 #include "record/value.h"
 
@@ -61,10 +62,13 @@ ExporterNames ExporterRegistry::take_names() {
   return std::exchange(names_, {});
 }
 
-uint32_t ExporterCache::get_exporter_id(std::string_view text, bool may_be_base64) {
+uint32_t ExporterCache::get_exporter_id(std::string_view text, bool may_be_base64, const FieldParser& parser) {
   if (const auto entry = ids_.find(text); entry != ids_.end()) return entry->second;
   if (ids_.size() == kMaxCachedCount) ids_.clear();
-  return ids_.emplace(text, registry_.register_exporter(text, may_be_base64)).first->second;
+  // A number can be spelled 7.0 or 1e+05. 1E5 is a name, like the MAC address 000000001E05.
+  const auto number = text.find_first_of(".,+") != text.npos ? parser.try_parse_whole_number(text) : std::nullopt;
+  const uint32_t id = registry_.register_exporter(number ? std::to_string(*number) : text, may_be_base64);
+  return ids_.emplace(text, id).first->second;
 }
 
 }  // namespace tercet

@@ -9,6 +9,8 @@
 
 namespace tercet {
 
+class FieldParser;
+
 using ExporterNames = std::map<uint32_t, std::string>;  // By ID.
 
 // The exporters of one ingest. Thread-safe.
@@ -28,7 +30,7 @@ class ExporterCache {
  public:
   explicit ExporterCache(ExporterRegistry& registry) : registry_(registry) {}
 
-  uint32_t get_exporter_id(std::string_view text, bool may_be_base64);
+  uint32_t get_exporter_id(std::string_view text, bool may_be_base64, const FieldParser& parser);
 
  private:
   struct TextHash : boost::hash<std::string_view> {

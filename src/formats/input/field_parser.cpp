@@ -173,6 +173,12 @@ Word FieldParser::parse_unsigned(TypeKind kind, std::string_view text) const {
   return try_parse_value({kind}, text, &word) ? word : parse_integer({kind}, text);
 }
 
+std::optional<Word> FieldParser::try_parse_whole_number(std::string_view text) const {
+  const auto decimal = parse_scaled_number(text, 0, options_.has_decimal_comma ? ',' : '.');
+  if (!decimal || decimal->is_truncated || decimal->value < 0 || decimal->value > UINT64_MAX) return std::nullopt;
+  return parse_integer({kU64}, text);
+}
+
 void FieldParser::parse_field(ColumnType type, std::string_view text, Word* words, size_t stride) {
   if (is_null(text)) reject_value(type, text);
   if (type.kind != kString) text = trim_spaces(text);

@@ -30,6 +30,8 @@ class FieldParser {
   void check_inferred_type(ColumnType type, std::string_view text) const;
   // Accepts spellings of a whole number such as 1810.0 and 1.5E7.
   Word parse_unsigned(TypeKind kind, std::string_view text) const;
+  // Likewise for a u64, but returns nothing if `text` is no such number.
+  std::optional<Word> try_parse_whole_number(std::string_view text) const;
   // Returns Unix milliseconds. Unless the options give or infer its unit, a number must be milliseconds beyond doubt.
   // `default_unit` applies if the options have no time_unit.
   ParsedTime parse_time(std::string_view text, std::optional<TimeUnit> default_unit = std::nullopt);

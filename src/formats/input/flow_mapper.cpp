@@ -7,6 +7,7 @@
 #include "formats/input/arrow_text.h"
 #include "formats/input/collector_trailer.h"
 #include "formats/input/connection_registry.h"
+#include "formats/input/flow_arrays.h"
 #include "formats/input/flow_row_reader.h"
 #include "formats/input/row_types.h"
 
@@ -88,7 +89,7 @@ class FlowMapper final : public RecordMapper {
 
   void map_rows(MappingContext& context, size_t begin, size_t end, Block& block) override {
     FieldBatch& batch = context.chunk.batch;
-    if (begin == 0 && !batch.arrays.empty()) convert_arrays_to_text(batch);
+    if (begin == 0 && !batch.arrays.empty()) convert_arrays_to_text(batch, binding_, field_names_);
     std::vector<std::span<const std::string_view>> texts(field_names_.size());
     for (size_t index = 0; index < texts.size(); ++index) {
       if (is_field_selected_[index]) texts[index] = batch.get_texts(index);
@@ -271,29 +272,6 @@ class FlowMapper final : public RecordMapper {
                     .start_time_bits = static_cast<uint32_t>(record[kStartTime]),
                     .duration_bits = static_cast<uint32_t>(duration) & ConnectionRegistry::kDurationMask,
                     .has_log_name = !type.empty()});
-  }
-
-  // Rows are read as text, which Arrow's own rendering of binary values, integer addresses and decimals does not give.
-  void convert_arrays_to_text(FieldBatch& batch) const {
-    cast_durations(batch, binding_.unconverted_columns);
-    std::vector<TypeKind> kinds(batch.arrays.size(), kU64);
-    const auto set_kind = [&](const FieldList& list, TypeKind kind) {
-      for (const auto& indexes : list) kinds[indexes[0]] = kind;
-    };
-    for (const ExtraColumn& column : binding_.extra_columns) {
-      if (column.conversion == Conversion::kNone) set_kind(column.fields, column.type.kind);
-    }
-    for (const FieldList* list : {&fields_.src_addr, &fields_.dst_addr}) set_kind(*list, kIp);
-    for (const auto& indexes : fields_.exporter) {
-      const arrow::Array* array = batch.find_array(indexes[0]);
-      if (array != nullptr && is_binary(*array) && !holds_printable_text(*array)) kinds[indexes[0]] = kIp;
-    }
-    for (size_t index = 0; index < kinds.size(); ++index) {
-      auto& array = batch.arrays[index];
-      if (!array) continue;
-      array = decode_text_values(array, kinds[index]);
-      if (kinds[index] == kIp || kinds[index] == kIpv4) array = render_addresses(array);
-    }
   }
 
   std::string_view read_row_type(FlowRowReader& reader) const {

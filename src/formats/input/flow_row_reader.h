@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/number.h"
+#include "formats/input/arrow_text.h"
 #include "formats/input/flow_binding.h"
 #include "record/address.h"
 #include "record/digit_scanner.h"
@@ -27,6 +28,7 @@ class FlowRowReader {
         fields_(binding.fields),
         time_units_(binding.time_units),
         protocol_aliases_(protocol_aliases),
+        batch_(context.chunk.batch),
         texts_(texts),
         parser_(context.parser),
         exporters_(context.exporters) {}
@@ -187,8 +189,14 @@ class FlowRowReader {
   }
 
   Word read_exporter() {
-    const std::string_view text = read_text(fields_.exporter, /*is_zero_unset=*/true);
-    return text.empty() ? 0 : exporters_.get_exporter_id(text, format_.has_base64_exporter);
+    for (const auto& indexes : fields_.exporter) {
+      const std::string_view text = read_field(indexes[0]);
+      if (is_unset(text) || is_zero(text)) continue;
+      const arrow::Array* array = batch_.find_array(field_index);
+      if (array == nullptr || !is_nan(*array, row))
+        return exporters_.get_exporter_id(text, format_.has_base64_exporter, parser_);
+    }
+    return 0;
   }
 
  private:
@@ -273,6 +281,7 @@ class FlowRowReader {
   const FlowFields& fields_;
   std::span<const std::optional<TimeUnit>> time_units_;
   const ProtocolAliases& protocol_aliases_;
+  const FieldBatch& batch_;
   std::span<const std::span<const std::string_view>> texts_;
   FieldParser& parser_;
   ExporterCache& exporters_;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cmath>
 
 #include "base/error.h"
 #include "formats/input/arrow_text.h"
@@ -56,12 +55,6 @@ std::string compose_accents(std::string_view name) {
                                    static_cast<utf8proc_option_t>(UTF8PROC_STABLE | UTF8PROC_COMPOSE));
   const std::unique_ptr<uint8_t, void (*)(void*)> owner(text, std::free);
   return size < 0 ? std::string(name) : std::string(text, text + size);
-}
-
-// NumPy and pandas mark a missing value with NaN.
-bool is_nan(const arrow::Array& array, size_t row) {
-  if (array.type_id() == arrow::Type::FLOAT) return std::isnan(static_cast<const arrow::FloatArray&>(array).Value(row));
-  return array.type_id() == arrow::Type::DOUBLE && std::isnan(static_cast<const arrow::DoubleArray&>(array).Value(row));
 }
 
 // An up/down field is not made the sign by default, since that is right only if every down event retracts one earlier

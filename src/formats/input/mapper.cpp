@@ -7,6 +7,7 @@
 #include "formats/input/link_states.h"
 #include "formats/input/row_types.h"
 #include "formats/input/sampling_rate.h"
+#include "record/time_notation.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -125,8 +126,14 @@ size_t select_mapped_field(Table& table, const std::string& column_name, const s
 std::vector<Word> parse_constant(const Column& column, const std::string& text, const InputOptions& options) {
   std::vector<Word> words(column.type.get_word_count());
   try {
-    FieldParser(resolve_value_options(options, /*has_utc_times=*/false))
-        .parse_field(column.type, text, words.data(), 1);
+    const ValueOptions value_options = resolve_value_options(options, /*has_utc_times=*/false);
+    FieldParser(value_options).parse_field(column.type, text, words.data(), 1);
+    Word number = 0;
+    if (column.type.kind == TypeKind::kTimestamp && !value_options.time_unit &&
+        try_parse_value({TypeKind::kI64}, text, &number)) {
+      const auto notation = find_other_time_bound_notation(decode_i64(number));
+      check_input(!notation, "the time looks like {}; write ISO 8601, or pass --time-unit", notation.value_or(""));
+    }
   } catch (const Error& error) {
     throw_error(error.get_code(), "--set {}={}: {}", column.name, text, error.what());
   }
