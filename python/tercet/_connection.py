@@ -7,6 +7,7 @@ import ssl
 import stat
 import threading
 import time
+from contextlib import suppress
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
@@ -27,26 +28,63 @@ def _read_token(directory: Path) -> str:
     return (directory / "token").read_text().strip()
 
 
+def _is_stopped(directory: Path, layout: dict[str, Any]) -> bool:
+    """As ClusterLayout::is_stopped. Another cluster may be listening on the addresses of a stopped local cluster."""
+    if not layout["is_local"]:
+        return False
+    if not (directory / "run").exists():
+        return True
+    status = directory.stat()
+    directory_id = f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}:{status.st_ino}:"
+    if (
+        layout.get("home_directory") == str(directory.resolve())
+        and layout.get("home_directory_id", "").startswith(directory_id)
+        and not layout.get("source_cluster_id")
+    ):
+        return False
+    for path in directory.glob("run/*.pid"):  # A copy has the files of its original's processes.
+        with suppress(OSError, ValueError):
+            if directory.samefile(f"/proc/{int(path.read_text().partition(' ')[0])}/cwd"):
+                return False
+    return True
+
+
 class LeaderConnection:
     """Thread-safe. `location` and the credentials are those of the `tercet` program."""
 
     def __init__(self, location: str) -> None:
         directory: str | Path | None
+        self.lock = threading.Lock()
+        self.idle_connections: list[tuple[int, int, HTTPConnection]] = []  # With the process ID and the address index.
+        self.cluster_directory: Path | None = None
+        self.layout: dict[str, Any] = {}
+        self.layout_version: tuple[int, ...] = ()
+        self.addresses: list[str] = []
         if location.startswith(("http://", "https://")):
             self.addresses = [urlsplit(url).netloc for url in location.split(",")]
             is_tls, directory = location.startswith("https://"), os.environ.get("TERCET_CREDENTIALS")
         else:
-            layout = json.loads(Path(location, "cluster.json").read_text())
-            self.addresses = [entry["http_address"] for entry in layout["processes"] if entry["role"] == "coordinator"]
-            is_tls, directory = layout["is_tls"], Path(location, "credentials")
+            self.cluster_directory = Path(location).absolute()
+            self._refresh_layout(self.cluster_directory)
+            is_tls, directory = self.layout["is_tls"], self.cluster_directory / "credentials"
         if directory is None and (is_tls or "TERCET_TOKEN" not in os.environ):
             raise TercetError("invalid_input", "a cluster URL needs credentials: set TERCET_CREDENTIALS")
         self.credentials_directory, self.is_tls = Path(directory) if directory else None, is_tls
         self.environment_token = os.environ.get("TERCET_TOKEN")
         self.headers: dict[str, str] = {}
         self.tls_context: ssl.SSLContext | None = None
-        self.lock = threading.Lock()
-        self.idle_connections: list[tuple[int, int, HTTPConnection]] = []  # With the process ID and the address index.
+
+    def _refresh_layout(self, directory: Path) -> None:
+        """Read the addresses again if `cluster up` or `cluster init` has rewritten them."""
+        path = directory / "cluster.json"
+        status = path.stat()
+        version = (status.st_ino, status.st_ctime_ns, status.st_size)
+        if version == self.layout_version:
+            return
+        layout = json.loads(path.read_text())
+        self.addresses = [entry["http_address"] for entry in layout["processes"] if entry["role"] == "coordinator"]
+        self.close_connections()
+        self.is_tls, self.layout, self.layout_version = layout["is_tls"], layout, version
 
     def _refresh_credentials(self) -> None:
         """Check and read the token, as each run of the program does. A new token comes with a new certificate."""
@@ -71,9 +109,14 @@ class LeaderConnection:
     def post_document(self, path: str, body: bytes) -> dict[str, Any]:
         """Send a request that is safe to repeat, and retry it on each coordinator until none has led for a minute."""
         try:
+            if directory := self.cluster_directory:
+                self._refresh_layout(directory)
+                if _is_stopped(directory, self.layout):
+                    message = f"the cluster is stopped: run `tercet cluster up --cluster {directory}`"
+                    raise TercetError("unavailable", message)
             self._refresh_credentials()
         except OSError as error:
-            raise TercetError("invalid_input", f"cannot read the cluster's credentials: {error}") from error
+            raise TercetError("invalid_input", f"cannot read the cluster's files or credentials: {error}") from error
         index, connection = self._take_connection()
         outage_seconds = 0.0
         while True:
@@ -110,12 +153,14 @@ class LeaderConnection:
         return 0, self._create_connection(0)
 
     def _create_connection(self, index: int) -> HTTPConnection:
-        if self.tls_context:
-            return HTTPSConnection(self.addresses[index], timeout=PROBE_TIMEOUT_SECONDS, context=self.tls_context)
-        return HTTPConnection(self.addresses[index], timeout=PROBE_TIMEOUT_SECONDS)
+        addresses = self.addresses  # Another thread can replace them.
+        address = addresses[index % len(addresses)]
+        if self.is_tls:
+            return HTTPSConnection(address, timeout=PROBE_TIMEOUT_SECONDS, context=self.tls_context)
+        return HTTPConnection(address, timeout=PROBE_TIMEOUT_SECONDS)
 
     def _send_request(self, index: int, connection: HTTPConnection, path: str, body: bytes) -> tuple[int, bytes]:
-        if self.tls_context and connection.sock is None:
+        if self.is_tls and connection.sock is None:
             self._send_probe(connection)  # Consumes the session tickets, which would look like a response.
         connection.request("POST", path, body, self.headers)
         # A job may take any time, so only a failed probe shows that the coordinator is paused or cut off.

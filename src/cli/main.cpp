@@ -6,6 +6,7 @@
 #include <csignal>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "base/program_version.h"
 #include "base/standard_descriptors.h"
@@ -97,6 +98,22 @@ std::vector<std::string> escape_bracketed_values(std::span<char*> arguments) {
   return escaped_arguments;
 }
 
+// CLI11 reads an integer with a leading zero as octal.
+void remove_leading_zeros(CLI::App& command) {
+  static const std::set<std::string> kNumberTypeNames = {"INT", "UINT", "N", "SECONDS"};
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (!kNumberTypeNames.contains(type_name.substr(0, type_name.find(':')))) continue;
+    option->transform([](std::string text) {
+      const size_t offset = std::min(text.find_first_not_of(" +-"), text.size());
+      while (text.size() > offset + 1 && text[offset] == '0' && std::isdigit(static_cast<uint8_t>(text[offset + 1])))
+        text.erase(offset, 1);
+      return text;
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) remove_leading_zeros(*subcommand);
+}
+
 int run_command(CLI::App& app, CommandContext& context, int argument_count, char** arguments) {
   try {
     reject_empty_assignments(std::span(arguments, argument_count));
@@ -150,6 +167,7 @@ int main(int argument_count, char** arguments) {
   for (const auto& [order, add_commands] : get_registrations()) add_commands(app, context);
   add_help_examples(app);
   add_output_path_checks(app);
+  remove_leading_zeros(app);
   for (CLI::App* command : app.get_subcommands({})) reject_empty_values(*command, std::span(arguments, argument_count));
   app.require_subcommand(1);
   try {

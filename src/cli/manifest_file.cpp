@@ -40,6 +40,15 @@ std::string fill_text(std::string_view text, bool is_filter, Parameters& paramet
 
 // `field` is the name of the nearest enclosing manifest field.
 void fill_parameters(Json& value, std::string_view field, Parameters& parameters) {
+  if (value.is_object()) {
+    Json object = Json::object();
+    for (const auto& [key, child] : value.items()) {
+      const std::string filled_key = fill_text(key, /*is_filter=*/false, parameters);
+      check_input(!object.contains(filled_key), "with its parameters, the manifest repeats the field {:?}", filled_key);
+      object[filled_key] = std::move(child);
+    }
+    value = std::move(object);
+  }
   if (value.is_structured()) {
     for (const auto& [key, child] : value.items()) {
       fill_parameters(child, value.is_array() || field == "where" ? field : key, parameters);

@@ -47,15 +47,21 @@ std::string parse_batch_id(const Json& body) {
   }
 }
 
+// Throws kInvalidInput for a number such as 2026, which is no plausible count of Unix milliseconds.
+Word parse_time_field(std::string_view name, const Json& value) {
+  Word time = 0;
+  parse_json_value({TypeKind::kTimestamp}, value, std::span(&time, 1));
+  Word number = 0;
+  const bool is_number = value.is_number() || try_parse_value({TypeKind::kI64}, value.get<std::string>(), &number);
+  const auto notation = is_number ? find_other_time_bound_notation(decode_i64(time)) : std::nullopt;
+  check_input(!notation, "{}={} looks like {}; write ISO 8601, such as 2026-01-06, or Unix milliseconds", name,
+              format_json(value), notation.value_or(""));
+  return time;
+}
+
 Word parse_watermark(const Json& text, int64_t now_unix_ms) {
-  if (const auto time = parse_relative_time(text.get<std::string>(), now_unix_ms)) return encode_i64(*time);
-  Word watermark = 0;
-  const bool is_number = try_parse_value({TypeKind::kI64}, text.get<std::string>(), &watermark);
-  const auto notation = is_number ? find_other_time_bound_notation(decode_i64(watermark)) : std::nullopt;
-  check_input(!notation, "before={} looks like {}; write ISO 8601, such as 2026-01-06, or Unix milliseconds",
-              format_json(text), notation.value_or(""));
-  parse_json_value({TypeKind::kTimestamp}, text, std::span(&watermark, 1));
-  return watermark;
+  const auto time = parse_relative_time(text.get<std::string>(), now_unix_ms);
+  return time ? encode_i64(*time) : parse_time_field("before", text);
 }
 
 Json summarize_dataset(const std::string& name, const Dataset& dataset) {
@@ -243,7 +249,11 @@ void add_dataset_operations(HttpServer& server, CatalogService& catalog, Operati
     const ColumnType type = parse_column_type(get_field(body, "type", Json::value_t::string).get<std::string>());
     std::vector<Word> default_value(type.get_word_count());
     check_input(body.contains("default"), "the body needs the field \"default\"");
-    parse_json_value(type, body.at("default"), default_value);
+    if (type.kind == TypeKind::kTimestamp) {
+      default_value[0] = parse_time_field("default", body.at("default"));
+    } else {
+      parse_json_value(type, body.at("default"), default_value);
+    }
     return operations.add_column(
         scope, {scope.dataset, {get_field(body, "column", Json::value_t::string), type}, default_value});
   });
