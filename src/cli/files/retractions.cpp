@@ -16,11 +16,33 @@ constexpr size_t kMaxLoggedFileCount = 256;
 struct RecordDigest {
   uint64_t count = 0;
   uint64_t checksum = 0;
+  auto operator<=>(const RecordDigest&) const = default;
 };
 
-// Has the version of the file that cancelled these records, unless they were stored again since.
+// Has the version of the last file that cancelled these records, or no version if they were stored again since.
 RegistryKey make_retraction_key(RecordDigest digest) {
   return hash_key_text(format_text("retraction {} {}", digest.count, digest.checksum));
+}
+
+// The *events* of a digest are its retractions and the ingests that stored its records after one, which have no
+// `record_count`. A numbered list has those that make_retraction_key no longer has, so that any of them can be undone.
+RegistryKey make_event_key(RecordDigest digest, uint64_t index) {
+  return hash_key_text(format_text("retraction event {} {} {}", digest.count, digest.checksum, index));
+}
+
+// The `record_count` of its version is the size of that list.
+RegistryKey make_event_count_key(RecordDigest digest) {
+  return hash_key_text(format_text("retraction events {} {}", digest.count, digest.checksum));
+}
+
+// The `scattered_checksums` of its version are the RecordDigests that the latest files of retractions cancelled, the
+// oldest first. Its `record_count` is the number of *pages*, which have the earlier ones in the same form.
+RegistryKey make_log_key(uint32_t added_column_count) {
+  return hash_key_text(format_text("retraction log {}", added_column_count));
+}
+
+RegistryKey make_log_page_key(uint32_t added_column_count, uint64_t index) {
+  return hash_key_text(format_text("retraction log {} {}", added_column_count, index));
 }
 
 // Exists if these records were stored in full, as the next version of a retracted file. Its `scattered_checksums` are
@@ -29,10 +51,10 @@ RegistryKey make_successor_key(RecordDigest digest) {
   return hash_key_text(format_text("successor {} {}", digest.count, digest.checksum));
 }
 
-// The `record_count` of its version is the number of files of retractions.
-RegistryKey make_count_key() { return hash_key_text("retraction count"); }
-
-bool is_live_retraction(const RegistryMatch* match) { return match != nullptr && match->version && !match->is_undone; }
+// Exists if the file of retractions with `checksum` cancels the first record of a stored file.
+RegistryKey make_cancelled_start_key(uint64_t checksum, uint64_t first_checksum) {
+  return hash_key_text(format_text("retraction start {} {}", checksum, first_checksum));
+}
 
 uint64_t hash_retraction_id(const std::string& ingest_id) { return hash_bytes(view_bytes(ingest_id)); }
 
@@ -41,109 +63,265 @@ std::optional<RecordDigest> find_cancelled_digest(const FileRecords& records) {
   return RecordDigest{records.count, records.negated_checksum};
 }
 
-std::vector<RecordDigest> read_log(uint32_t added_column_count, const RegistryView& registry) {
+// Returns whether `records` cancel exactly those of a stored file.
+bool has_original_file(const FileRecords& records, RegistryView& registry) {
+  const RegistryKey key = make_content_key(records.count, records.negated_checksum);
+  registry.fetch_entries({&key, 1});
+  return registry.find_entry(key) != nullptr;
+}
+
+std::vector<RecordDigest> read_log(const RegistryKey& key, const RegistryView& registry) {
   std::vector<RecordDigest> digests;
-  if (const RegistryMatch* match = registry.find_entry(make_retraction_log_key(added_column_count))) {
+  if (const RegistryMatch* match = registry.find_entry(key)) {
     for (const auto words : match->version.value().scattered_checksums | std::views::chunk(2))
       digests.push_back({words.front(), words.back()});
   }
   return digests;
 }
 
-RegistryEntry make_log_entry(uint32_t added_column_count, std::span<const RecordDigest> digests) {
-  FileVersion version;
-  for (const auto [count, checksum] : digests.last(std::min(digests.size(), kMaxLoggedFileCount)))
-    version.scattered_checksums.append_range(std::array{count, checksum});
-  return {make_retraction_log_key(added_column_count), std::move(version)};
+FileVersion encode_log(std::span<const RecordDigest> digests, uint64_t page_count = 0) {
+  FileVersion version{.record_count = page_count};
+  for (const auto [count, checksum] : digests) version.scattered_checksums.append_range(std::array{count, checksum});
+  return version;
 }
 
-// Returns the sets of retraction keys that cancel `version` if all their entries are live.
-std::vector<std::vector<RegistryKey>> list_cancelling_key_sets(const FileVersion& version,
-                                                               const RegistryView& registry) {
-  const std::vector<RecordDigest> log = read_log(version.added_column_count, registry);
-  std::vector key_sets(1, std::vector(1, make_retraction_key({version.record_count, version.checksum})));
+void add_log_entries(uint32_t added_column_count, std::span<const RecordDigest> digests, const RegistryView& registry,
+                     std::vector<RegistryEntry>& entries) {
+  uint64_t page_count = registry.get_counter(make_log_key(added_column_count));
+  const size_t logged_count = std::min(digests.size(), kMaxLoggedFileCount);
+  for (const auto page : digests.first(digests.size() - logged_count) | std::views::chunk(kMaxLoggedFileCount))
+    entries.push_back({make_log_page_key(added_column_count, page_count++), encode_log(page)});
+  entries.push_back({make_log_key(added_column_count), encode_log(digests.last(logged_count), page_count)});
+}
+
+// Returns the digest of `version`, and the digests of each run of logged files that add up to it.
+std::set<std::multiset<RecordDigest>> list_cancelling_sets(const FileVersion& version, const RegistryView& registry) {
+  const std::vector<RecordDigest> log = read_log(make_log_key(version.added_column_count), registry);
+  std::set<std::multiset<RecordDigest>> sets;
+  sets.insert({RecordDigest{version.record_count, version.checksum}});
   RecordDigest sum;
   for (auto begin = log.begin(), end = begin; end != log.end();) {
     sum = {sum.count + end->count, sum.checksum + end->checksum};
     ++end;
     for (; sum.count > version.record_count; ++begin) sum = {sum.count - begin->count, sum.checksum - begin->checksum};
-    if (end - begin > 1 && sum.count == version.record_count && sum.checksum == version.checksum) {
-      key_sets.emplace_back(std::from_range,
-                            std::ranges::subrange(begin, end) | std::views::transform(make_retraction_key));
-    }
+    if (sum.count == version.record_count && sum.checksum == version.checksum) sets.emplace(begin, end);
   }
-  return key_sets;
+  return sets;
 }
 
-std::vector<RegistryKey> list_live_keys(const FileVersion& version, const RegistryView& registry) {
-  const auto is_live = [&](const RegistryKey& key) { return is_live_retraction(registry.find_entry(key)); };
-  std::vector<RegistryKey> live_keys;
-  for (const std::vector<RegistryKey>& keys : list_cancelling_key_sets(version, registry)) {
-    if (std::ranges::all_of(keys, is_live)) live_keys.append_range(keys);
+void fetch_events(std::set<RecordDigest> digests, RegistryView& registry) {
+  registry.fetch_entries(std::vector(std::from_range, digests | std::views::transform(make_retraction_key)));
+  std::erase_if(digests, [&](RecordDigest digest) { return !registry.find_entry(make_retraction_key(digest)); });
+  registry.fetch_entries(std::vector(std::from_range, digests | std::views::transform(make_event_count_key)));
+  std::vector<RegistryKey> keys;
+  for (const RecordDigest digest : digests) {
+    for (uint64_t index = 0; index < registry.get_counter(make_event_count_key(digest)); ++index)
+      keys.push_back(make_event_key(digest, index));
   }
-  return live_keys;
+  registry.fetch_entries(keys);
 }
+
+// Returns the events of `digest`, the oldest first.
+std::vector<const RegistryMatch*> list_events(RecordDigest digest, const RegistryView& registry) {
+  std::vector<const RegistryMatch*> events;
+  const uint64_t event_count = registry.get_counter(make_event_count_key(digest));
+  for (uint64_t index = 0; index <= event_count; ++index) {
+    const RegistryMatch* event =
+        registry.find_entry(index < event_count ? make_event_key(digest, index) : make_retraction_key(digest));
+    if (event != nullptr && event->version) events.push_back(event);
+  }
+  return events;
+}
+
+bool is_retraction_event(const RegistryMatch* event) { return event->version.value().record_count > 0; }
+
+// Returns the last event of `digest` that was not undone, if that is a retraction.
+const FileVersion* find_last_retraction(RecordDigest digest, const RegistryView& registry) {
+  for (const RegistryMatch* event : list_events(digest, registry) | std::views::reverse) {
+    if (!event->is_undone) return is_retraction_event(event) ? &event->version.value() : nullptr;
+  }
+  return nullptr;
+}
+
+// Collects the events of one ingest.
+class EventWriter {
+ public:
+  EventWriter(const RegistryView& registry, std::vector<RegistryEntry>& entries)
+      : registry_(registry), entries_(entries) {}
+
+  void add_event(RecordDigest digest, FileVersion event) {
+    const auto [entry, is_new] = lists_.try_emplace(digest);
+    auto& [size, latest] = entry->second;
+    if (const RegistryMatch* match = registry_.find_entry(make_retraction_key(digest)); match != nullptr && is_new) {
+      size = registry_.get_counter(make_event_count_key(digest));
+      latest = match->version;
+    }
+    if (latest) entries_.push_back({make_event_key(digest, size++), *std::exchange(latest, std::nullopt)});
+    if (event.record_count == 0) return entries_.push_back({make_event_key(digest, size++), std::move(event)});
+    latest = std::move(event);
+  }
+
+  void finish_lists() {
+    for (auto& [digest, list] : lists_) {
+      entries_.push_back({make_retraction_key(digest), std::move(list.latest)});
+      if (list.size > 0) entries_.push_back({make_event_count_key(digest), FileVersion{.record_count = list.size}});
+    }
+  }
+
+  bool has_events() const { return !lists_.empty(); }
+
+ private:
+  struct EventList {
+    uint64_t size = 0;
+    std::optional<FileVersion> latest;
+  };
+
+  const RegistryView& registry_;
+  std::vector<RegistryEntry>& entries_;
+  std::map<RecordDigest, EventList> lists_;
+};
 
 }  // namespace
 
 std::vector<RegistryKey> list_retraction_keys(const FileRecords& records) {
-  std::vector<RegistryKey> keys = {make_count_key(), make_retraction_log_key(records.added_column_count)};
-  if (const auto digest = find_cancelled_digest(records))
-    keys.append_range(std::array{make_successor_key(*digest), make_retraction_key(*digest)});
+  std::vector<RegistryKey> keys = {make_retraction_count_key(), make_log_key(records.added_column_count)};
+  if (const auto digest = find_cancelled_digest(records)) keys.push_back(make_successor_key(*digest));
   return keys;
 }
 
-// The `scattered_checksums` of its version are the RecordDigests that the latest files of retractions cancelled, the
-// oldest first.
-RegistryKey make_retraction_log_key(uint32_t added_column_count) {
-  return hash_key_text(format_text("retraction log {}", added_column_count));
-}
+// The `record_count` of its version is the number of files of retractions.
+RegistryKey make_retraction_count_key() { return hash_key_text("retraction count"); }
 
 uint64_t count_retraction_files(const RegistryView& registry) {
-  const RegistryMatch* match = registry.find_entry(make_count_key());
-  return match == nullptr ? 0 : match->version.value().record_count;
+  return registry.get_counter(make_retraction_count_key());
 }
 
 std::vector<FileVersion> fetch_later_retractions(const FileVersion& version, const TrackedFile& file,
                                                  RegistryView& registry) {
   if (count_retraction_files(registry) <= version.retraction_count) return {};
-  std::vector<RegistryKey> keys;
-  for (uint32_t count = version.added_column_count; count <= file.records.added_column_count; ++count)
-    keys.append_range(read_log(count, registry) | std::views::transform(make_retraction_key));
-  registry.fetch_entries(keys);
+  const uint64_t later_count = count_retraction_files(registry) - version.retraction_count;
+  std::set<RecordDigest> digests;
+  for (uint32_t count = version.added_column_count; count <= file.records.added_column_count; ++count) {
+    std::vector keys(1, make_log_key(count));
+    // The log is full if it has pages, and each page has at least one digest.
+    for (uint64_t index = registry.get_counter(keys[0]); index > 0 && kMaxLoggedFileCount + keys.size() <= later_count;)
+      keys.push_back(make_log_page_key(count, --index));
+    registry.fetch_entries(keys);
+    for (const RegistryKey& key : keys) digests.insert_range(read_log(key, registry));
+  }
+  fetch_events(digests, registry);
   std::map<uint64_t, FileVersion> retractions;  // By checksum, since each has one entry per schema.
-  for (const RegistryKey& key : keys) {
-    const RegistryMatch* match = registry.find_entry(key);
-    if (is_live_retraction(match) && match->version->retraction_count >= version.retraction_count &&
-        !match->version->scattered_checksums.empty())
-      retractions.emplace(match->version->checksum, *match->version);
+  for (const RecordDigest digest : digests) {
+    const FileVersion* retraction = find_last_retraction(digest, registry);
+    if (retraction != nullptr && retraction->retraction_count >= version.retraction_count &&
+        !retraction->scattered_checksums.empty())
+      retractions.emplace(retraction->checksum, *retraction);
   }
   return {std::from_range, retractions | std::views::values};
 }
 
-void fetch_retractions(std::span<const FileVersion> versions, RegistryView& registry) {
-  std::vector<RegistryKey> keys;
-  for (const FileVersion& version : versions) {
-    for (const std::vector<RegistryKey>& key_set : list_cancelling_key_sets(version, registry))
-      keys.append_range(key_set);
+void find_cancelled_starts(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options) {
+  uint64_t remaining_count = 1 << 18;  // Of lookups.
+  for (TrackedFile& file : files) {
+    if (!file.is_retraction() || !file.status || file.records.count <= file.cancelled_checksums.size()) continue;
+    std::vector<TrackedFile> views = file.list_earlier_views();
+    views.push_back(file);
+    std::erase_if(views, [](const TrackedFile& view) { return !view.records.may_cancel_file(); });
+    const uint64_t lookup_count = file.records.count * views.size();
+    if (lookup_count > remaining_count ||
+        std::ranges::any_of(views, [&](const TrackedFile& view) { return has_original_file(view.records, registry); }))
+      continue;
+    remaining_count -= lookup_count;
+    if (file.cancelled_first_checksums) continue;  // A repeated commit must not outlast its guard again.
+    std::set<uint64_t>& first_checksums = file.cancelled_first_checksums.emplace();
+    for (const TrackedFile& view : views) {
+      const std::vector<uint64_t> checksums = list_negated_checksums(view, options);
+      registry.fetch_entries(std::vector(std::from_range, checksums | std::views::transform(make_first_record_key)));
+      for (const uint64_t checksum : checksums) {
+        if (registry.find_entry(make_first_record_key(checksum))) first_checksums.insert(checksum);
+      }
+    }
   }
-  registry.fetch_entries(keys);
+}
+
+std::set<uint64_t> select_retractions_of_start(std::span<const FileVersion> retractions, const TrackedFile& file,
+                                               RegistryView& registry) {
+  std::map<RegistryKey, uint64_t> checksums;
+  for (const FileVersion& retraction : retractions) {
+    for (size_t count = 0; count <= retraction.added_column_count; ++count)
+      checksums[make_cancelled_start_key(retraction.checksum, file.get_records(count).first_checksum)] =
+          retraction.checksum;
+  }
+  registry.fetch_entries(std::vector(std::from_range, checksums | std::views::keys));
+  std::erase_if(checksums, [&](const auto& entry) { return registry.find_entry(entry.first) == nullptr; });
+  return {std::from_range, checksums | std::views::values};
+}
+
+void fetch_retractions(std::span<const FileVersion> versions, RegistryView& registry) {
+  std::set<RecordDigest> digests;
+  for (const FileVersion& version : versions)
+    digests.insert_range(list_cancelling_sets(version, registry) | std::views::join);
+  fetch_events(std::move(digests), registry);
 }
 
 std::vector<std::string> list_retraction_ids(const FileVersion& version, const RegistryView& registry) {
   std::vector<std::string> ingest_ids;
-  for (const RegistryKey& key : list_live_keys(version, registry))
-    ingest_ids.push_back(registry.find_entry(key)->version.value().ingest_id);
+  for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(version, registry)) {
+    std::vector<std::string> part_ids;
+    for (const RecordDigest digest : digests) {
+      if (const FileVersion* retraction = find_last_retraction(digest, registry))
+        part_ids.push_back(retraction->ingest_id);
+    }
+    if (part_ids.size() == digests.size()) ingest_ids.append_range(part_ids);
+  }
   return ingest_ids;
 }
 
-std::optional<size_t> count_retractions(const FileVersion& version, const RegistryView& registry) {
-  const auto has_same_records = [&](RecordDigest digest) { return digest.checksum == version.checksum; };
-  const size_t count = std::ranges::count_if(read_log(version.added_column_count, registry), has_same_records) +
-                       list_cancelling_key_sets(version, registry).size() - 1;
-  if (count == 0 || count_retraction_files(registry) > version.retraction_count + kMaxLoggedFileCount)
-    return std::nullopt;
-  return count;
+VersionEvents RetractionAttributor::attribute_events(const FileVersion& version) {
+  VersionEvents attributed;
+  const auto list_later_events = [&](RecordDigest digest) {
+    std::vector<const RegistryMatch*> events;
+    for (const RegistryMatch* event : list_events(digest, registry_)) {
+      if (!is_retraction_event(event) && !first_ingest_id_.empty() && event->version->ingest_id == first_ingest_id_)
+        events.clear();
+      if (!event->is_undone) events.push_back(event);
+    }
+    return events;
+  };
+  const auto get_identity = [](const FileVersion& retraction) {
+    return std::tuple(retraction.checksum, retraction.ingest_id, retraction.retraction_count);
+  };
+  const auto attribute_set = [&](const std::multiset<RecordDigest>& digests) {
+    auto identities = identities_;
+    for (const RecordDigest digest : digests) {
+      const std::vector<const RegistryMatch*> events = list_later_events(digest);
+      const auto event = std::ranges::find_if(events, [&](const RegistryMatch* event) {
+        return is_retraction_event(event) && !identities.contains(get_identity(event->version.value()));
+      });
+      if (event == events.end()) return false;
+      identities.insert(get_identity((*event)->version.value()));
+      if (digests.size() == 1 && (*event)->version->is_appended) ++attributed.appended_count;
+    }
+    identities_ = std::move(identities);
+    return true;
+  };
+  for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(version, registry_)) {
+    while (attribute_set(digests)) ++attributed.retraction_count;
+  }
+  const RecordDigest digest{version.record_count, version.checksum};
+  for (const RegistryMatch* event : list_later_events(digest)) {
+    if (!is_retraction_event(event)) attributed.ingest_ids.push_back(event->version.value().ingest_id);
+  }
+  // A client that keeps no list of events overwrites a retraction, which then remains only in the log.
+  const auto logged_count = std::ranges::count(read_log(make_log_key(version.added_column_count), registry_), digest);
+  const auto recorded_count = std::ranges::count_if(list_events(digest, registry_), is_retraction_event);
+  attributed.retraction_count += std::max<int64_t>(logged_count - recorded_count, 0);
+  attributed.was_retracted = recorded_count > 0;
+  return attributed;
+}
+
+bool RetractionAttributor::is_attributed(const FileVersion& retraction) const {
+  return identities_.contains({retraction.checksum, retraction.ingest_id, retraction.retraction_count});
 }
 
 bool cancels_successor(const TrackedFile& file, const RegistryView& registry) {
@@ -162,15 +340,10 @@ bool cancels_successor(const TrackedFile& file, const RegistryView& registry) {
 }
 
 void check_retractions_match_schema(std::span<const TrackedFile> files, RegistryView& registry, const Schema& schema) {
-  const auto has_original = [&](const FileRecords& records) {
-    const RegistryKey key = make_content_key(records.count, records.negated_checksum);
-    registry.fetch_entries({&key, 1});
-    return registry.find_entry(key) != nullptr;
-  };
   for (const TrackedFile& file : files) {
     if (file.earlier_records.empty() || !file.earlier_records.front().omits_values) continue;
     for (size_t count = file.records.added_column_count + 1; count-- > 0;) {
-      if (!has_original(file.get_records(count))) continue;
+      if (!has_original_file(file.get_records(count), registry)) continue;
       if (!file.get_records(count).omits_values) break;
       std::string options;
       for (size_t index = count; index < file.records.added_column_count; ++index) {
@@ -191,30 +364,35 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
                                                    const std::string& ingest_id) {
   std::vector<RegistryEntry> entries;
   std::map<uint32_t, std::vector<RecordDigest>> logs;  // By added_column_count.
+  EventWriter events(registry, entries);
   uint64_t retraction_count = count_retraction_files(registry);
+  const auto has_retraction = [&](RecordDigest digest) {
+    return std::ranges::any_of(list_events(digest, registry), is_retraction_event);
+  };
   for (const TrackedFile& file : files) {
     for (uint32_t count = 0; count <= file.records.added_column_count; ++count) {
       const FileRecords& records = file.get_records(count);
-      for (const RegistryKey& key : list_live_keys(records.make_version(), registry)) entries.push_back({.key = key});
+      std::set<RecordDigest> stored_digests;
+      for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(records.make_version(), registry)) {
+        if (std::ranges::all_of(digests, has_retraction)) stored_digests.insert_range(digests);
+      }
+      if (!stored_digests.empty()) stored_digests.insert({records.count, records.checksum});
+      for (const RecordDigest digest : stored_digests) events.add_event(digest, {.ingest_id = ingest_id});
       const auto digest = find_cancelled_digest(records);
       if (!digest) continue;
-      entries.push_back(
-          {make_retraction_key(*digest), FileVersion{.added_column_count = file.records.added_column_count,
-                                                     .record_count = digest->count,
-                                                     .checksum = file.records.negated_checksum,
-                                                     .ingest_id = ingest_id,
-                                                     .scattered_checksums = file.cancelled_checksums,
-                                                     .omitted_record_count = file.stored_record_count,
-                                                     .retraction_count = retraction_count}});
-      if (!logs.contains(count)) {
-        std::vector<RecordDigest>& log = logs[count] = read_log(count, registry);
-        // The repetition of an undone retraction replaces it, so that count_retractions counts only one.
-        const RegistryMatch* previous = registry.find_entry(make_retraction_key(*digest));
-        if (previous != nullptr && previous->is_undone && !log.empty() && log.back().checksum == digest->checksum)
-          log.pop_back();
-      }
+      events.add_event(*digest, {.added_column_count = file.records.added_column_count,
+                                 .record_count = digest->count,
+                                 .checksum = file.records.negated_checksum,
+                                 .ingest_id = ingest_id,
+                                 .is_appended = file.stored_record_count > 0,
+                                 .scattered_checksums = file.cancelled_checksums,
+                                 .omitted_record_count = file.stored_record_count,
+                                 .retraction_count = retraction_count});
+      if (!logs.contains(count)) logs[count] = read_log(make_log_key(count), registry);
       logs[count].push_back(*digest);
     }
+    for (const uint64_t checksum : file.cancelled_first_checksums.value_or(std::set<uint64_t>()))
+      entries.push_back({.key = make_cancelled_start_key(file.records.negated_checksum, checksum)});
     retraction_count += file.records.may_cancel_file() ? 1 : 0;
     if (file.predecessor_retraction_ids.empty() || file.stored_record_count > 0) continue;
     entries.push_back(
@@ -223,8 +401,10 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
                      .scattered_checksums = {std::from_range, file.predecessor_retraction_ids |
                                                                   std::views::transform(hash_retraction_id)}}});
   }
-  if (!logs.empty()) entries.push_back({make_count_key(), FileVersion{.record_count = retraction_count}});
-  for (const auto& [count, digests] : logs) entries.push_back(make_log_entry(count, digests));
+  events.finish_lists();
+  if (events.has_events())
+    entries.push_back({make_retraction_count_key(), FileVersion{.record_count = retraction_count}});
+  for (const auto& [count, digests] : logs) add_log_entries(count, digests, registry, entries);
   return entries;
 }
 

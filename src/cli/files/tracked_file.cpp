@@ -112,6 +112,10 @@ uint64_t hash_file_sample(const std::string& path, uint64_t size) {
 
 RegistryKey make_text_sizes_key() { return hash_key_text("text sizes"); }
 
+RegistryKey make_first_record_key(uint64_t first_checksum) {
+  return hash_key_text(format_text("first {}", first_checksum));
+}
+
 RegistryKey make_content_key(uint64_t record_count, uint64_t checksum) {
   return hash_key_text(format_text("content {} {}", record_count, checksum));
 }
@@ -140,9 +144,7 @@ RegistryKey TrackedFile::make_status_key() const {
 }
 RegistryKey TrackedFile::make_content_key() const { return tercet::make_content_key(records.count, records.checksum); }
 RegistryKey TrackedFile::make_path_key() const { return hash_key_text("path " + identity); }
-RegistryKey TrackedFile::make_first_record_key() const {
-  return hash_key_text(format_text("first {}", records.first_checksum));
-}
+RegistryKey TrackedFile::make_first_record_key() const { return tercet::make_first_record_key(records.first_checksum); }
 
 std::vector<RegistryKey> TrackedFile::list_sample_keys() const {
   std::vector<RegistryKey> keys;
@@ -196,7 +198,10 @@ FileVersion TrackedFile::make_version(const std::string& ingest_id) const {
   version.is_last_record_complete = is_last_record_complete();
   version.is_appended = stored_record_count > 0;
   version.omitted_record_count = stored_record_count;
+  const uint64_t continued_checksum = stored_record_count > 0 ? stored_checksum : repeated_checksum;
+  if (continued_checksum != 0) version.scattered_checksums = {continued_checksum};
   if (is_object_url(input.canonical_path)) return version;
+  if (get_cluster_feature_version() < 7) version.scattered_checksums = {continued_checksum, status.value().inode_hash};
   version.host_hash = get_host_hash();
   version.inode_hash = status.value().inode_hash;
   version.directory_hash = hash_parent_inode(input.canonical_path);

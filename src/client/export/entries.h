@@ -18,6 +18,8 @@ inline constexpr std::string_view kAssemblyName = "assembly";
 std::string format_export_key(std::string_view export_id, std::string_view format_name);
 Path get_staging_path(const Path& directory, std::string_view export_id, std::string_view format_name);
 bool is_staging_name(const std::string& name);
+// A job can have the name of a staging directory. Its directory then has a manifest, a lock or a staging directory.
+bool is_staging_directory(const Path& path);
 // A late task can add a file during the removal, and whatever remains is harmless.
 void remove_staging_tree(const Path& staging);
 // Within the output directory, an assembled file has a name that no reader's pattern for parts or extensions matches.
@@ -27,6 +29,8 @@ void hide_part_files(const Path& assembly);
 Json read_manifest_in(const Path& directory);
 // Returns an empty string unless `manifest` has the string `name`.
 std::string get_manifest_string(const Json& manifest, const std::string& name);
+// Returns 0 for a manifest without one.
+int64_t get_manifest_generation(const Json& manifest);
 // Returns the path of the first part, or an empty string.
 std::string get_first_file(const Json& manifest);
 // Returns "NAME=" for a path that starts with a partition, and otherwise an empty string.

@@ -93,6 +93,12 @@ uint64_t get_content_hash(const Json& manifest_part) {
 
 uint64_t hash_manifest(const Json& manifest) { return hash_bytes(view_bytes(format_json(manifest))); }
 
+bool is_later_export(const Json& manifest, const Json& other_manifest) {
+  return std::ranges::all_of(std::array{"generation", "submit_unix_ms"}, [&](const char* name) {
+    return manifest.contains(name) && other_manifest.contains(name) && manifest[name] > other_manifest[name];
+  });
+}
+
 void throw_export_conflict(const Path& directory) {
   throw_error(ErrorCode::kConflict, "another export is writing to {}", directory.string());
 }
@@ -133,11 +139,7 @@ bool ExportStore::has_own_part_names(const Json& manifest) const {
 
 void ExportStore::record_generation(const Json& manifest, DirectoryInventory& inventory) {
   int64_t& generation = inventory.generations[get_manifest_string(manifest, "export_id")];
-  // Version 0.2.0 wrote only the second, which is a lower bound of the first.
-  for (const char* name : {"generation", "submit_unix_ms"}) {
-    if (manifest.contains(name) && manifest[name].is_number_integer())
-      generation = std::max(generation, manifest[name].get<int64_t>());
-  }
+  generation = std::max(generation, get_manifest_generation(manifest));
 }
 
 void ExportStore::add_assembly(const Json& manifest, const SizeFinder& find_size, DirectoryInventory& inventory) const {
