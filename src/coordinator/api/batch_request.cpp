@@ -86,6 +86,8 @@ BatchRequest parse_batch_request(BatchService& batches, const std::string& batch
   check_input(body.is_object(), "the body must be an object with \"manifest\", \"rerun_of\" or \"repair_of\"");
   check_input(!batch_id.starts_with(kNetSortBatchPrefix), "batch IDs that start with \"{}\" are reserved",
               kNetSortBatchPrefix);
+  check_input((batch_id != "." && batch_id != "..") || batches.has_batch(batch_id),
+              "batch ID \"{}\" is not allowed, since a browser removes it from a URL", batch_id);
   FieldReader reader(body);
   BatchRequest request{.id = batch_id,
                        .request_id = reader.read_string("request_id", ""),

@@ -1,5 +1,6 @@
 #include "coordinator/api/batch_routes.h"
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <semaphore>
 
 #include "base/failpoint.h"
@@ -120,6 +121,14 @@ std::string format_cursor(const BatchSummary& summary) {
   return format_text("{:020}.{}", summary.submit_unix_ms, summary.id);
 }
 
+// Exact if every job succeeded, and otherwise a lower bound: a summary does not tell which jobs did.
+size_t count_missing_outputs(StorageService& storage, const BatchSummary& summary) {
+  if (summary.end_unix_ms == 0 || summary.output_jobs.empty()) return 0;
+  size_t explained_count = list_batch_outputs(storage, summary.id).size();
+  for (const auto& [state, count] : summary.state_counts) explained_count += state == "succeeded" ? 0 : count;
+  return summary.output_jobs.size() - std::min(explained_count, summary.output_jobs.size());
+}
+
 Json list_batches(BatchService& batches, PublicationCache& publications, const HttpRequest& request) {
   const bool is_named_only = get_number_parameter(request, "named_only", 0) != 0;
   const uint64_t limit = std::min(get_number_parameter(request, "limit", 100),
@@ -130,10 +139,13 @@ Json list_batches(BatchService& batches, PublicationCache& publications, const H
   Json page = Json::object();
   std::string last_cursor = cursor;
   Json documents = Json::array();
-  int remaining_check_count = get_number_parameter(request, "check_exports", 0) != 0 ? kMaxCheckedExportCount : 0;
+  const bool checks_exports = get_number_parameter(request, "check_exports", 0) != 0;
+  int remaining_check_count = checks_exports ? kMaxCheckedExportCount : 0;
   for (const BatchSummary& summary : batches.list_batches()) {
     if (!cursor.empty() && format_cursor(summary) >= cursor) continue;
     if (request.parameters.contains("batch_id") && request.parameters.at("batch_id") != summary.id) continue;
+    if (request.parameters.contains("search") && !boost::icontains(summary.id, request.parameters.at("search")))
+      continue;
     if (summary.has_generated_id && is_named_only) continue;
     if (documents.size() == limit) {
       page["next_cursor"] = last_cursor;
@@ -141,6 +153,8 @@ Json list_batches(BatchService& batches, PublicationCache& publications, const H
     }
     last_cursor = format_cursor(summary);
     documents.push_back(describe_batch_summary(summary, batches.get_services().storage.get_retention_time()));
+    if (checks_exports)
+      documents.back()["missing_output_count"] = count_missing_outputs(batches.get_services().storage, summary);
     // A batch that may need a repair holds its snapshot.
     if (summary.end_unix_ms != 0 && documents.back()["holds_snapshot"] == true && remaining_check_count-- > 0)
       documents.back().update(count_export_problems(batches, publications, summary));

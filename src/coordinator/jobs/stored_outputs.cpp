@@ -20,8 +20,12 @@ std::string get_output_id(const BatchSubmission& submission, JobIndex index) {
   return get_instance_name(submission) + kSeparator + std::to_string(index);
 }
 
+std::set<std::string> list_batch_outputs(StorageService& storage, const std::string& batch_id) {
+  return storage.list_outputs(batch_id + kSeparator);
+}
+
 void delete_batch_outputs(StorageService& storage, const std::string& batch_id) {
-  for (const std::string& output_id : storage.list_outputs(batch_id + kSeparator)) storage.delete_output(output_id);
+  for (const std::string& output_id : list_batch_outputs(storage, batch_id)) storage.delete_output(output_id);
 }
 
 void collect_outputs(StorageService& storage,

@@ -11,6 +11,8 @@ class StorageService;
 std::string get_instance_name(const BatchSubmission& submission);
 std::string get_output_id(const BatchSubmission& submission, JobIndex index);
 
+// Returns the IDs of the stored and the uncommitted output of every batch that has had `batch_id`.
+std::set<std::string> list_batch_outputs(StorageService& storage, const std::string& batch_id);
 // Deletes the stored and the uncommitted output of every batch that has had `batch_id`.
 void delete_batch_outputs(StorageService& storage, const std::string& batch_id);
 // Deletes each output for whose job `is_owned` returns false, and each that migrate_outputs has not renamed.
