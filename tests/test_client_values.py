@@ -6,7 +6,11 @@ import pandas as pd
 import pytest
 from support.cluster import TERCET_PROGRAM, Cluster
 from support.commands import ingest_values, read_csv_rows, try_command, write_text
+from support.http_api import get_token
+from support.roles import create_role_client, list_audit_events
+from support.storage import kill_workers
 from tercet import Client, TercetError
+from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
 
 COUNT_JOB = {"name": "count", "kind": "totals", "dataset": "t"}
 
@@ -69,3 +73,73 @@ def test_a_parameter_fills_a_dataset_name_in_the_batch_filter(cluster):
     manifest["where"]["named"] = "value < 3"
     result = try_command(cluster, "run", cluster.write_json(manifest), "--param", "name=named")
     assert (result.returncode, "repeats" in result.stderr) == (2, True)
+
+
+def test_a_filter_that_is_blank_or_an_empty_parameter_is_refused(cluster):
+    ingest_values(cluster, "blank", range(5))
+    job = COUNT_JOB | {"dataset": "blank"}
+    cluster.run_command("totals", "blank", "--where", " ", expected_status=2)
+    manifests = [{"jobs": [job | {"where": "${filter}"}]}]
+    manifests += [{"where": where, "jobs": [job]} for where in (" ${filter}", {"blank": "${filter}"})]
+    for path in map(cluster.write_json, manifests):
+        assert "is empty" in cluster.run_command("run", path, "--param", "filter=", expected_status=2).stderr
+        assert cluster.run_json("run", path, "--param", "filter=value < 2")["jobs"][0]["result"]["rows"] == [
+            {"count": 2}
+        ]
+
+
+def test_python_stores_no_representation_of_bytes(cluster):
+    client = Client(cluster.cluster_directory, TERCET_PROGRAM)
+    schema = cluster.write_schema({"n": "u32", "site": "string(8)"})
+    with pytest.raises(TypeError, match="binary"):
+        client.ingest_table("sites", pd.DataFrame({"n": [1]}), schema=schema, set={"site": b"ab"})
+    with pytest.raises(TypeError, match="to_frame"):
+        client.ingest_table("sites", pd.Series([1], name="n"))
+    client.ingest_table("sites", pd.DataFrame({"n": [1], "to_frame": [2]}))
+    with pytest.raises(TypeError, match="binary"):
+        client.add_column("sites", "site", type="string(8)", default=b"ab")
+    client.add_column("sites", "site", type="bytes(2)", default=b"ab")
+    assert "6162" in read_csv_rows(cluster, "sort", "sites", "--key", "n")[0]["site"]
+
+
+def test_the_report_has_the_filter_as_it_was_written(cluster):
+    ingest_values(cluster, "billed", range(5))
+    cluster.run_command("table", "put", "customer", write_text(cluster, "key,label\n1,Acme\n"))
+    where, job = "customer(value) = 'Acme'", COUNT_JOB | {"dataset": "billed"}
+    assert cluster.run_json("totals", "billed", "--where", where)["jobs"][0]["filter"] == where
+    manifest = {"where": {"billed": where}, "jobs": [job, job | {"name": "small", "where": "value < 3"}]}
+    reports = cluster.run_json("run", cluster.write_json(manifest), "--run-id", "bills")["jobs"]
+    assert [report["filter"] for report in reports] == [where, f"(value < 3) and ({where})"]
+    (report,) = cluster.run_json("batch", "rerun", "bills", "--only", "small")["jobs"]
+    assert report["filter"] == reports[1]["filter"]
+
+
+def test_a_token_directory_from_a_url_notices_a_dead_worker(start_cluster, tmp_path):
+    cluster, client = start_cluster(), Cluster(tmp_path / "client")
+    command = [cluster.program, "--cluster", cluster.run_json("cluster", "up")["url"], "token", "create", "operator"]
+    environment = cluster.environment | {"TERCET_TOKEN": get_token(cluster)}
+    subprocess.run([*command, "--role", "admin", "--output", client.cluster_directory], env=environment, check=True)
+    client.run_command("cluster", "wait")
+    text = client.run_command("cluster", "status").stdout
+    assert "worker-0" in text and "host:port" not in text
+    kill_workers(cluster, ["worker-0"])
+    client.run_command("cluster", "wait", "--timeout", 3, expected_status=1)
+
+
+def test_the_audit_line_of_a_denied_ingest_names_the_dataset(cluster):
+    client = create_role_client(cluster, "read")
+    client.run_command("ingest", "flows", write_text(cluster, "n\n1\n"), expected_status=1)
+    assert list_audit_events(cluster, client.token_name) == [("dataset.ingest", "flows", "denied")]
+
+
+def test_a_deletion_calls_no_successful_batch_unsuccessful(start_cluster, tmp_path, monkeypatch):
+    (tmp_path / "machines").mkdir()
+    cluster = start_cluster(2, options=["--export-root", tmp_path / "machines"])
+    ingest_values(cluster, "t", range(10))
+    monkeypatch.chdir(tmp_path)
+    with run_exporters_in(cluster, tmp_path / "machines"):
+        cluster.run_command(
+            "sort", "t", "--key", "value", "--run-id", "night", "--output", MACHINE_LOCAL_PATH, "--distributed"
+        )
+        result = cluster.run_command("dataset", "delete", "t", "--where", "value = 1")
+    assert "repair of its export" in result.stderr and "unsuccessful" not in result.stderr

@@ -146,3 +146,18 @@ def test_names_that_differ_in_case_need_an_option():
     assert "--device-names short" in read_error(text)
     assert read_rows(text, "--device-names=short") == ["sw1,sw2", "sw2,ap"]
     assert read_rows(text, "--device-names=exact") == ["sw1,SW2", "sw2,ap"]
+
+
+def format_details(command, entry_count):
+    entry = "-----\nLocal Intf: Gi1/0/1\nChassis id: 0000.5e00.5301\nSystem Name: sw2\n\n"
+    return f"sw1#{command}\n{entry * entry_count}Total entries displayed: {entry_count}\n"
+
+
+@pytest.mark.parametrize("command", ["show lldp neighbors detail", "sh lldp nei Gi1/0/1 det"])
+def test_details_may_only_repeat_a_table(command):
+    table, details = format_table("sw1#", ["sw2", "sw3"]), format_details(command, 2)
+    for content in (table + details, details + table):
+        assert read_rows(content + "sw1#exit\n") == ["sw1,sw2", "sw1,sw3"]
+    for content in (details, format_table("sw4#", ["sw2", "sw3"]) + details, table + format_details(command, 3)):
+        assert "add the output of `show lldp neighbors` on sw1" in read_error(content)
+    assert "has no table" in read_error(table + details.partition("Total")[0])

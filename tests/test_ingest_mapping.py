@@ -126,3 +126,10 @@ def test_a_link_with_inferred_further_columns_is_retracted_at_another_time(clust
     dataset, _ = ingest_contents(cluster, content, ["--timezone=UTC"])
     assert len(set(read_records(cluster, dataset, ["time"]))) == 2
     assert cluster.run_json("components", dataset)["jobs"][0]["result"]["component_count"] == 2
+
+
+def test_a_zeek_log_without_times_is_skipped(cluster, tmp_path):
+    (tmp_path / "conn.log").write_text(format_lines(ZEEK_ROW | {"_path": "conn"}))
+    row = {"_path": "loaded_scripts", "_write_ts": "2026-01-05T08:00:00.000000Z", "name": "base/init-bare.zeek"}
+    (tmp_path / "loaded_scripts.log").write_text(format_lines(row))
+    assert cluster.run_json("ingest", "scripts", tmp_path, "--schema", "flow")["record_count"] == 1

@@ -10,7 +10,6 @@ from support.failpoint_gate import FailpointGate
 from support.http_api import get_http_address, get_token, read_metrics
 from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from support.roles import call_http, create_role_client
-from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
 
 COUNT_JOB = {"name": "count", "kind": "totals", "dataset": "t"}
 SUM_JOB = COUNT_JOB | {"sum": ["value"]}
@@ -21,15 +20,6 @@ def cluster(start_module_cluster):
     cluster = start_module_cluster(2)
     ingest_values(cluster, "t", range(10))
     return cluster
-
-
-@mark_open_bug("the report has the filter after the expansion of its lookups")
-def test_the_report_has_the_filter_as_it_was_written(cluster):
-    cluster.run_command("table", "put", "customer", write_text(cluster, "key,label\n1,Acme\n"))
-    where = "customer(value) = 'Acme'"
-    (report,) = cluster.run_json("totals", "t", "--where", where)["jobs"]
-    with raise_as_bug():
-        assert report["filter"] == where
 
 
 @mark_open_bug("only the 100 newest series are kept")
@@ -52,21 +42,6 @@ def test_the_percentiles_command_has_a_flag_for_sum_per(cluster):
     assert "--group-by" in text
     with raise_as_bug():
         assert "--sum-per" in text
-
-
-@mark_open_bug("every batch that holds a snapshot is called running or unsuccessful")
-def test_a_deletion_calls_no_successful_batch_unsuccessful(start_cluster, tmp_path, monkeypatch):
-    (tmp_path / "machines").mkdir()
-    cluster = start_cluster(2, options=["--export-root", tmp_path / "machines"])
-    ingest_values(cluster, "t", range(10))
-    monkeypatch.chdir(tmp_path)
-    with run_exporters_in(cluster, tmp_path / "machines"):
-        cluster.run_command(
-            "sort", "t", "--key", "value", "--run-id", "night", "--output", MACHINE_LOCAL_PATH, "--distributed"
-        )
-        result = cluster.run_command("dataset", "delete", "t", "--where", "value = 1")
-    with raise_as_bug():
-        assert "running or unsuccessful batches" not in result.stdout + result.stderr
 
 
 @mark_open_bug("the export in a failed job's directory is always called earlier")

@@ -9,7 +9,6 @@ import pytest
 from support.commands import count_records, sum_column, try_command, write_text
 from support.dry_run import preview_input
 from support.open_bugs import mark_open_bug, raise_as_bug
-from test_ingest_lldp import format_table
 from test_ingest_misreads import format_lines
 from test_ingest_table_formats import write_log_file, write_values
 
@@ -52,27 +51,6 @@ def test_rows_that_a_delta_table_reloads_after_an_expired_deletion_are_not_store
     (tmp_path / f"_delta_log/{0:020}.json").unlink()
     write_commit(tmp_path, 2, {"3.parquet": [3, 2]})
     check_nothing_is_added(cluster, dataset, tmp_path, "--skip-stored")
-
-
-def check_record_count(content, expected_count, *options):
-    document = preview_input(content, *options)
-    with raise_as_bug():
-        assert document.get("record_count") == expected_count, document
-
-
-@mark_open_bug("every command that contains `lldp neighbors` must print a table")
-def test_the_detail_command_in_a_terminal_log_is_ignored():
-    command = "show lldp neighbors Gi1/0/1 detail"
-    detail = "Local Intf: Gi1/0/1\nChassis id: 0000.5e00.5301\nSystem Name: sw2\n\nTotal entries displayed: 1\n"
-    check_record_count(format_table("sw1#", ["sw2", "sw3"]) + f"sw1#{command}\n{detail}sw1#exit\n", 2)
-
-
-@mark_open_bug("a Zeek log is recognized only with the key `ts`")
-def test_a_zeek_log_without_times_is_skipped(tmp_path):
-    (tmp_path / "conn.log").write_text(format_lines(ZEEK_ROW | {"_path": "conn"}))
-    row = {"_path": "loaded_scripts", "_write_ts": "2026-01-05T08:00:00.000000Z", "name": "base/init-bare.zeek"}
-    (tmp_path / "loaded_scripts.log").write_text(format_lines(row))
-    check_record_count(tmp_path, 1, "--schema", "flow")
 
 
 def check_refusal_or_count(content, expected_count, *options):

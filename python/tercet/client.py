@@ -34,7 +34,9 @@ def _convert_numpy_value(value: Any) -> Any:
 
 
 def _format_value(name: str, value: object, *, may_be_nan: bool = True) -> str:
-    """Return the text of `value`. Raise TypeError for the missing values of Python, NumPy and pandas."""
+    """Return the text of `value`. Raise TypeError for bytes, and for the missing values of Python, NumPy and pandas."""
+    if isinstance(value, bytes | bytearray | memoryview):
+        raise TypeError(f"{name} is binary; pass its hex() for a bytes column, or its decode() for text")
     text = str(value)
     if not isinstance(value, str) and (text in ("None", "<NA>", "NaT") or (text == "nan" and not may_be_nan)):
         raise TypeError(f"{name} is {text}, but a column has no missing value")
@@ -86,6 +88,8 @@ class Client:
         A column that the schema lacks gives a warning, unless `keep` adds it to the schema.
         `options` are those of `ingest_files`.
         """
+        if hasattr(table, "to_frame") and not hasattr(type(table), "columns"):
+            raise TypeError(f"table is a {type(table).__name__}; pass its to_frame()")
         if hasattr(table, "reset_index"):
             table = convert_data_frame(table)
         # Arrow's C interface drops each batch's own schema, without which the writer cannot detect a change of type.
@@ -197,9 +201,9 @@ class Client:
 
     def add_column(self, dataset: str, column: str, *, type: str, default: object) -> dict[str, Any]:
         """Append a column of `type`, such as "u32". Earlier records and files without the field get `default`."""
-        text = (
-            default.hex() if isinstance(default, bytes) else _format_value("default", default, may_be_nan=type == "f64")
-        )
+        if isinstance(default, bytes) and type.startswith("bytes"):
+            default = default.hex()
+        text = _format_value("default", default, may_be_nan=type == "f64")
         flags = [f"--default={text}"] if text else ["--default", ""]
         return self._run_command(["dataset", "add-column", *flags], [dataset, column], {"type": type})
 

@@ -92,8 +92,8 @@ void print_snapshot_holders(CommandContext& context, const std::string& dataset,
   }
   if (batch_ids.empty()) return;
   print_diagnostic(format_text(
-      "note: {} running or unsuccessful batches hold earlier snapshots, and so any removed files that they read; an "
-      "unsuccessful one does for 24 hours, or until `tercet batch delete {}`",
+      "note: {} batches hold earlier snapshots, and so any removed files that they read; one that has ended does for "
+      "24 hours, for a rerun or the repair of its export, or until `tercet batch delete {}`",
       batch_ids.size(), batch_ids.back()));
 }
 

@@ -59,7 +59,9 @@ void reject_empty_values(CLI::App& command, std::span<char*> arguments) {
     }
     if (option->get_items_expected_max() != 1 || option->get_items_expected_min() != 1) continue;
     if (option->check_lname("default")) continue;  // That of a string column can be empty.
-    option->check([](const std::string& text) { return text.empty() ? "must not be empty" : ""; });
+    option->check([is_filter = option->check_lname("where")](const std::string& text) {
+      return text.empty() || (is_filter && text.find_first_not_of(" \t\r\n") == text.npos) ? "must not be empty" : "";
+    });
   }
   for (CLI::App* subcommand : command.get_subcommands({})) reject_empty_values(*subcommand, arguments);
 }

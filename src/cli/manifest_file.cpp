@@ -1,5 +1,7 @@
 #include "cli/manifest_file.h"
 
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <map>
 
@@ -57,6 +59,8 @@ void fill_parameters(Json& value, std::string_view field, Parameters& parameters
   if (!value.is_string()) return;
   const std::string text = value;
   const std::string filled_text = fill_text(text, field == "where", parameters);
+  check_input(field != "where" || filled_text == text || !boost::all(filled_text, boost::is_space()),
+              "with its parameters, the filter {:?} is empty; to read every record, omit the field \"where\"", text);
   const bool is_text_field =
       field == "name" || field == "dataset" || field == "where" || field == "values" || field == "file";
   const Json number = filled_text == text || is_text_field ? Json() : Json::parse(filled_text, nullptr, false);

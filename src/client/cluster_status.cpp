@@ -158,6 +158,8 @@ const ProcessStatus& ClusterStatus::get_process(std::string_view id) const {
 }
 
 ClusterStatus read_cluster_status(const ClusterLayout& layout, const Credentials& credentials) {
+  // A URL names only coordinators, and so does a token's directory that was created through one.
+  const bool is_from_url = layout.count_role(kCoordinatorRole) == layout.processes.size();
   ClusterStatus cluster;
   cluster.processes.reserve(layout.processes.size());
   std::map<uint32_t, ProcessStatus*> workers;
@@ -202,7 +204,7 @@ ClusterStatus read_cluster_status(const ClusterLayout& layout, const Credentials
   });
   check_own_credentials(layout, cluster);
   for (ProcessStatus* status : probed) {
-    const bool is_remote = !layout.directory.empty() && !layout.is_managed(status->process);
+    const bool is_remote = !is_from_url && !layout.is_managed(status->process);
     if (is_remote && status->process.role != kExporterRole && status->state == ProcessState::kUp &&
         status->detail.empty()) {
       probe_foreign_directory(rpc_client, *status);
@@ -212,7 +214,7 @@ ClusterStatus read_cluster_status(const ClusterLayout& layout, const Credentials
   leader->is_leader = true;
   if (const Json refusal = cluster.leader_view.value("refusal", Json()); refusal.is_string()) cluster.refusal = refusal;
   for (const Json& worker : cluster.leader_view.at("workers")) {
-    if (layout.directory.empty()) {  // A cluster named by a URL: only the leader knows the workers.
+    if (is_from_url) {
       const ProcessEntry process{.id = worker.at("id"),
                                  .role = std::string(kWorkerRole),
                                  .machine = worker.at("machine"),
@@ -226,8 +228,8 @@ ClusterStatus read_cluster_status(const ClusterLayout& layout, const Credentials
   }
   const auto removed_indexes = cluster.leader_view.value("removed_workers", std::set<uint32_t>());
   for (ProcessStatus& status : cluster.processes) {
-    status.is_removed = status.process.role == kWorkerRole && !layout.directory.empty() &&
-                        removed_indexes.contains(status.process.index);
+    status.is_removed =
+        status.process.role == kWorkerRole && !is_from_url && removed_indexes.contains(status.process.index);
     if (status.is_removed) status.detail = "its ID was decommissioned, but cluster.json still lists it";
   }
   return cluster;

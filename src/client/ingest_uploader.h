@@ -10,14 +10,18 @@
 
 #include "catalog/dataset_upload.h"
 #include "client/cluster_client.h"
+#include "rpc/http.h"
 #include "storage/block_packer.h"
 
 namespace tercet {
 
 template <class Request>
 Request::Response call_upload_route(ClusterClient& cluster, const Request& request) {
-  return decode_rpc_message<typename Request::Response>(unwrap_message(
-      cluster.call_api("POST", std::string(Request::kRoute), wrap_message(encode_rpc_message(request)))));
+  std::string target(Request::kRoute);
+  // For the audit log: the leader denies a request without decoding its body.
+  if constexpr (requires { request.dataset; }) target += "?dataset=" + encode_url_component(request.dataset);
+  return decode_rpc_message<typename Request::Response>(
+      unwrap_message(cluster.call_api("POST", target, wrap_message(encode_rpc_message(request)))));
 }
 
 struct EncodedSegment {

@@ -119,6 +119,8 @@ std::shared_ptr<HttpRouter::Handler> HttpRouter::match_route(std::string_view me
       object = request.parameters[pattern.substr(1, pattern.size() - 2)] = decode_url_component(segment);
   }
   request.action = get_action_name(route->operation);
+  if (request.action == "dataset.ingest" && request.parameters.contains("dataset"))
+    object = request.parameters.at("dataset");
   if (access_) {
     access_->wait_for_token_check(request.caller, request.action, object);
     access_->check_permission(request.caller, route->operation, object);

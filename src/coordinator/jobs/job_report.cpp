@@ -6,17 +6,24 @@
 namespace tercet {
 namespace {
 
-// A round can read the output of an earlier round's scan, but it starts no sooner than `previous_end_seconds`.
-// The retry_bytes of a running job omit the provisional charge, which can fall.
-// Returns the start of the job's and the batch's filter. Either can take 128 KiB.
-std::string describe_filter(const JobSpec& spec) {
-  const std::string text = spec.where.empty() || spec.batch_where.empty()
-                               ? spec.where + spec.batch_where
-                               : format_text("({}) and ({})", spec.where, spec.batch_where);
+// Returns the start of the job's and the batch's filter as written. Either can take 128 KiB.
+std::string describe_filter(const Json& manifest, const JobSpec& spec) {
+  const auto read_filter = [&](const Json& owner) -> std::string_view {
+    const auto filter = owner.find("where");
+    if (filter == owner.end()) return {};
+    if (!filter->is_object()) return filter->is_string() ? filter->get_ref<const std::string&>() : std::string_view();
+    return filter->contains(spec.dataset) ? filter->at(spec.dataset).get_ref<const std::string&>() : std::string_view();
+  };
+  const std::string_view where = spec.where.empty() ? "" : read_filter(manifest.at("jobs").at(spec.index));
+  const std::string_view batch_where = spec.batch_where.empty() ? "" : read_filter(manifest);
+  const std::string text = where.empty() || batch_where.empty() ? format_text("{}{}", where, batch_where)
+                                                                : format_text("({}) and ({})", where, batch_where);
   const std::string start = format_text("{:.200}", text);
   return start == text ? text : start + "...";
 }
 
+// A round can read the output of an earlier round's scan, but it starts no sooner than `previous_end_seconds`.
+// The retry_bytes of a running job omit the provisional charge, which can fall.
 Json describe_round(const BudgetRound& round, JobIndex job, int64_t submit_unix_ms, double previous_end_seconds,
                     size_t planned_worker_count, bool is_running) {
   const int64_t now_unix_ms = get_unix_milliseconds();
@@ -116,7 +123,7 @@ Json build_job_report(const JobTable& table, JobEntry& job, bool has_outcome, Sc
                  {"elapsed_seconds", (get_unix_milliseconds() - submission.submit_unix_ms) / 1e3},
                  {"retry_bytes", retry_bytes},
                  {"round_details", std::move(round_details)}};
-  if (spec.has_filter()) report["filter"] = describe_filter(spec);
+  if (spec.has_filter()) report["filter"] = describe_filter(table.get_manifest_document(), spec);
   if (job.estimate.window_count > 0) report["window_count"] = window_count;
   if (job.parts) {
     uint64_t output_bytes = 0;

@@ -1,9 +1,11 @@
 #include "formats/input/lldp_table.h"
 
+#include <map>
 #include <ranges>
 #include <regex>
 
 #include "base/error.h"
+#include "base/number.h"
 #include "base/text_encoding.h"
 #include "formats/input/dialect.h"
 #include "record/digit_scanner.h"
@@ -21,6 +23,7 @@ struct Prompt {
   bool lists_neighbors = false;
   bool is_local = false;  // `device` is a switch, and ran the command itself.
   bool has_several_commands = false;
+  bool lists_details = false;
 };
 
 // Returns true if `pattern` matches the start of `text`.
@@ -54,6 +57,7 @@ bool has_switch_prompt(std::string_view line) {
 
 // Parses "sw1# sh lldp nei", "sw1(config)#", "sw1>" or "RP/0/RP0/CPU0:sw1#".
 std::optional<Prompt> parse_prompt(std::string_view line) {
+  static const std::regex kDetailCommand(R"([^;|]*\sd(e(t(a(il?)?)?)?)?\s*$)", std::regex::icase);
   const size_t end = line.find_first_of("#>");
   std::string_view device = trim_spaces(line.substr(0, std::min(end, line.find('('))));
   if (end == kNotFound || device.empty() || device.find_first_of(" \t,;|\"") != kNotFound) return std::nullopt;
@@ -63,7 +67,8 @@ std::optional<Prompt> parse_prompt(std::string_view line) {
   return Prompt{.device = device,
                 .lists_neighbors = lists_neighbors,
                 .is_local = lists_neighbors && has_switch_prompt(line) && has_local_command(line.substr(end + 1)),
-                .has_several_commands = line.contains(';')};
+                .has_several_commands = line.contains(';'),
+                .lists_details = lists_neighbors && matches_prefix(line.substr(end), kDetailCommand)};
 }
 
 bool is_column_header(std::string_view line) {
@@ -104,6 +109,8 @@ class LldpParser {
       header_ = line;
       first_link_index_ = links.size();
       has_unread_output_ = false;
+    } else if (header_.empty() && prompt_.lists_details && prompt_.is_local && content.starts_with(kTotalPrefix)) {
+      finish_details(trim_spaces(content.substr(kTotalPrefix.size())));
     } else if (header_.empty()) {
       // A terminal can echo the command line. NX-OS prints each of several commands in backquotes before its output.
       if (follows_prompt && has_local_command(content)) return;
@@ -128,13 +135,41 @@ class LldpParser {
                 prompt_.device, kDeviceHeading, kInterfaceHeading);
   }
 
+  // Details are not read, so they may only repeat a table.
+  void finish_log() const {
+    finish_command();
+    for (const auto& [device, counts] : entry_counts_) {
+      check_input(counts.detail_count <= counts.table_count,
+                  "the LLDP details of {0} list {1} neighbors, but its table has {2}; add the output of `show lldp "
+                  "neighbors` on {0}",
+                  device, counts.detail_count, counts.table_count);
+    }
+  }
+
   std::vector<std::array<std::string_view, 2>> links;
 
  private:
+  // The largest totals of a device's commands.
+  struct EntryCounts {
+    size_t table_count = 0;
+    size_t detail_count = 0;
+  };
+
+  void finish_details(std::string_view total) {
+    const std::optional<size_t> entry_count = try_parse_number<size_t>(total);
+    check_input(entry_count.has_value(), "the total of the LLDP details is {:?}", total.substr(0, 80));
+    size_t& detail_count = entry_counts_[prompt_.device].detail_count;
+    detail_count = std::max(detail_count, entry_count.value_or(0));
+    has_unread_output_ = false;
+    prompt_ = {};
+  }
+
   void finish_table(std::string_view total) {
     const size_t entry_count = links.size() - first_link_index_;
     check_input(wrapped_name_.empty() && total == std::to_string(entry_count),
                 "the LLDP table has {} complete entries, but its total is {}", entry_count, total);
+    size_t& table_count = entry_counts_[prompt_.device].table_count;
+    table_count = std::max(table_count, entry_count);
     header_ = {};
     prompt_ = {};
   }
@@ -178,6 +213,7 @@ class LldpParser {
   std::string_view header_;        // Empty outside a table.
   std::string_view wrapped_name_;  // Its other columns are on the next line.
   size_t first_link_index_ = 0;    // Of the current table.
+  std::map<std::string_view, EntryCounts> entry_counts_;
   bool has_unread_output_ = false;
   bool is_after_prompt_ = false;
 };
@@ -211,7 +247,7 @@ std::vector<std::array<std::string_view, 2>> parse_lldp_links(std::string_view t
   } catch (const Error& error) {
     throw_error(error.get_code(), "line {}: {}", line_number, error.what());
   }
-  parser.finish_command();
+  parser.finish_log();
   return std::move(parser.links);
 }
 

@@ -16,7 +16,8 @@ namespace {
 // Returns true if `table` names its Zeek log, in a #path line or a _path key.
 bool is_zeek_log(const Table& table) {
   return !table.zeek_log_name.empty() ||
-         (table.has_optional_fields && std::ranges::contains(table.field_names, "_path") && table.has_field("ts"));
+         (table.has_optional_fields && std::ranges::contains(table.field_names, "_path") &&
+          (table.has_field("ts") || std::ranges::contains(table.field_names, "_write_ts")));
 }
 
 // For a Zeek log that starts without the fields of flows. Returns null if it should have them.
