@@ -1,5 +1,7 @@
 #include "cli/manifest_file.h"
 
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <map>
 
@@ -40,6 +42,15 @@ std::string fill_text(std::string_view text, bool is_filter, Parameters& paramet
 
 // `field` is the name of the nearest enclosing manifest field.
 void fill_parameters(Json& value, std::string_view field, Parameters& parameters) {
+  if (value.is_object()) {
+    Json object = Json::object();
+    for (const auto& [key, child] : value.items()) {
+      const std::string filled_key = fill_text(key, /*is_filter=*/false, parameters);
+      check_input(!object.contains(filled_key), "with its parameters, the manifest repeats the field {:?}", filled_key);
+      object[filled_key] = std::move(child);
+    }
+    value = std::move(object);
+  }
   if (value.is_structured()) {
     for (const auto& [key, child] : value.items()) {
       fill_parameters(child, value.is_array() || field == "where" ? field : key, parameters);
@@ -48,6 +59,8 @@ void fill_parameters(Json& value, std::string_view field, Parameters& parameters
   if (!value.is_string()) return;
   const std::string text = value;
   const std::string filled_text = fill_text(text, field == "where", parameters);
+  check_input(field != "where" || filled_text == text || !boost::all(filled_text, boost::is_space()),
+              "with its parameters, the filter {:?} is empty; to read every record, omit the field \"where\"", text);
   const bool is_text_field =
       field == "name" || field == "dataset" || field == "where" || field == "values" || field == "file";
   const Json number = filled_text == text || is_text_field ? Json() : Json::parse(filled_text, nullptr, false);

@@ -81,8 +81,7 @@ void StoredCounts::add_diverged_retractions(std::span<const RegistryMatch> versi
   std::set<uint64_t> visited_checksums = prefix_checksums;
   for (size_t index = versions.size(); index-- > 0;) {
     const FileVersion& version = versions[index].version.value();
-    if (!version.is_appended || is_copy_version(version) || !visited_checksums.insert(version.checksum).second)
-      continue;
+    if (is_copy_version(version) || !visited_checksums.insert(version.checksum).second) continue;
     int64_t retraction_count = attributor_.attribute_events(version).retraction_count;
     if (retraction_count == 0) continue;
     retraction_count -= std::ranges::count_if(versions, [&](const RegistryMatch& match) {
@@ -126,6 +125,10 @@ uint64_t StoredCounts::get_live_end() const {
     count += change;
   }
   return end;
+}
+
+bool is_removed_version(const RegistryMatch& match, const RegistryView& registry) {
+  return !may_have_live_records(&match) || is_retracted(match.version.value(), registry);
 }
 
 StoredCounts count_version_records(const FileVersion& version, std::span<const RegistryMatch> versions,
