@@ -6,7 +6,7 @@
 
 **Cause.** The registry has 128 of the retraction's records.
 
-**Fix, in part.** `--retract` looks up each of its records as the first record of a stored file, and writes an entry for each that it finds. It omits
+**Fix, in part.** `--retract` looks up each of its records as the first record of a stored file, and writes an entry if it also has that file's last record. It omits
 that if it cancels exactly one stored file.
 
 **Cost.** One lookup per record and schema. With 3 workers on a busy host, 260,000 records took 0.8 s beside 1 stored file, 8 s beside 10,000 and 60 s

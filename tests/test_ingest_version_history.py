@@ -398,7 +398,7 @@ def test_a_much_larger_retraction_cancels_a_file(spool, options):
     store_file(spool, "log.csv", [1, 2])
     if options:
         add_column(spool, "rack")
-    retract_files(spool, {"x": [*range(100, 50_000), 1, 2, *range(50_000, 100_000)]}, *options)
+    retract_files(spool, {"x": [*range(100, 50_000), 1, 2, 3, *range(50_000, 100_000)]}, *options)
     assert try_store_file(spool, "other.csv", [3, 4, 5])[0] == 0
     assert "undone or retracted" in try_store_file(spool, "log.csv", [1, 2, 6])[1]
 

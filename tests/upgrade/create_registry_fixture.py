@@ -20,6 +20,8 @@ HISTORIES = {
     "retracted": (["store", "retract"], False),
     "grown_and_retracted": (["store_start", "append", "retract"], False),
     "undone_retraction": (["store", "retract", "undo"], True),
+    "whole_after_undo": (["store_first", "undo", "store_start", "append"], True),
+    "whole_after_retraction": (["store_first", "retract_first", "store_start", "append"], True),
     "stored_again": (["store", "retract", "store"], True),
 }
 
@@ -34,11 +36,12 @@ def fill_cluster(cluster, input_directory):
     for dataset, (steps, _) in HISTORIES.items():
         path = input_directory / f"{dataset}.csv"
         for index, step in enumerate(steps):
-            path.write_text("n\n1\n2\n" + "3\n" * (step != "store_start"))
-            if step == "undo":
+            action, _, part = step.partition("_")
+            path.write_text({"first": "n\n1\n", "start": "n\n1\n2\n", "": "n\n1\n2\n3\n"}[part])
+            if action == "undo":
                 cluster.run_command("dataset", "undo", dataset, index - 1)
             else:
-                options = {"append": ["--skip-stored"], "retract": ["--retract"]}.get(step, [])
+                options = {"append": ["--skip-stored"], "retract": ["--retract"]}.get(action, [])
                 cluster.run_command("ingest", dataset, path, "--batch-id", index, *options)
     for index in range(150):  # These cause a checkpoint, so that a later release does not replay the undos.
         cluster.run_command("ingest", "other", path, "--batch-id", index)

@@ -53,8 +53,8 @@ RegistryKey make_successor_key(RecordDigest digest) {
   return hash_key_text(format_text("successor {} {}", digest.count, digest.checksum));
 }
 
-// Exists if the file of retractions with `checksum` cancels the first record of a stored file. The `size` of its event
-// is the number of these keys.
+// Exists if the file of retractions with `checksum` cancels the first and last record of a stored file. The `size` of
+// its event is the number of these keys.
 RegistryKey make_cancelled_start_key(uint64_t checksum, uint64_t first_checksum) {
   return hash_key_text(format_text("retraction start {} {}", checksum, first_checksum));
 }
@@ -273,10 +273,13 @@ void find_cancelled_starts(std::span<TrackedFile> files, RegistryView& registry,
     if (file.cancelled_first_checksums) continue;  // A repeated commit must not outlast its guard again.
     std::set<uint64_t>& first_checksums = file.cancelled_first_checksums.emplace();
     for (const TrackedFile& view : views) {
-      const std::vector<uint64_t> checksums = list_negated_checksums(view, options);
+      std::vector<uint64_t> checksums = list_negated_checksums(view, options);
+      std::ranges::sort(checksums);
       registry.fetch_entries(std::vector(std::from_range, checksums | std::views::transform(make_first_record_key)));
       for (const uint64_t checksum : checksums) {
-        if (registry.find_entry(make_first_record_key(checksum))) first_checksums.insert(checksum);
+        const RegistryMatch* match = registry.find_entry(make_first_record_key(checksum));
+        if (match != nullptr && std::ranges::binary_search(checksums, match->version.value().last_record_checksum))
+          first_checksums.insert(checksum);
       }
     }
   }

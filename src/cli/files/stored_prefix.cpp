@@ -73,19 +73,16 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
   StoredPrefix prefix;
   const FileVersion* first_version = &matches.front().version.value();  // The last live one that was stored in full.
   bool is_unverified = false;
-  bool has_unknown_start = false;  // Release 0.4.0 also marks some whole files as appended.
   for (const auto& [version, is_undone] : predecessors) {
     if (is_copy_version(version.value()) || !matched_checksums.contains(version->checksum)) continue;
     // It ends the effect of earlier removals of later records.
     if (!is_undone && !version->is_appended && counts.get_min_count(version->record_count) > 0) {
       first_version = &*version;
-      if (version->record_count >= live_end) prefix = {}, is_unverified = has_unknown_start = false;
+      if (version->record_count >= live_end) prefix = {}, is_unverified = false;
     }
     if (version->record_count >= prefix.version.record_count) prefix.version = *version;
     prefix.is_retracted |= !is_undone;
     prefix.is_removal_exact &= !is_undone || !version->is_appended || version->omitted_record_count > 0;
-    has_unknown_start |=
-        version->is_appended && version->omitted_record_count == 0 && get_continued_checksum(*version) == 0;
     // The parts of an original in another row order are not ranges of `file`.
     is_unverified |= is_unverified_version(*version) || (version->is_appended && !may_start_with(file, *version));
   }
@@ -97,7 +94,7 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
     prefix.removed_ranges.emplace_back(0, record_count);
     prefix.is_removal_exact = false;
   }
-  prefix.is_removal_exact &= !is_unverified && (!has_unknown_start || live_end == 0);
+  prefix.is_removal_exact &= !is_unverified;
   prefix.may_be_of_other_file = is_unverified || !may_continue_stored_file(file, matches, registry);
   return prefix;
 }

@@ -114,7 +114,7 @@ struct TrackedFile {
   std::string unterminated_text;              // The leading text, if the file has one record, which may be incomplete.
   std::vector<uint64_t> scattered_checksums;  // Ascending; see FileVersion.
   std::vector<uint64_t> cancelled_checksums;  // Likewise, of the records that it may cancel.
-  // Of those records that are the first of a stored file; absent unless they were looked up.
+  // Of the first records of the stored files whose ends it cancels; absent unless they were looked up.
   std::optional<std::set<uint64_t>> cancelled_first_checksums;
   bool is_size_exact = false;       // `status` still held after `records` were read.
   std::vector<TrackedFile> copies;  // The other files of this ingest that had the same records, and are skipped.
