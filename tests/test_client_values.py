@@ -1,11 +1,13 @@
 """The commands and the Python package use the values and the cluster that they are given."""
 
+import signal
 import subprocess
 
 import pandas as pd
 import pytest
 from support.cluster import TERCET_PROGRAM, Cluster
 from support.commands import ingest_values, read_csv_rows, try_command, write_text
+from support.failpoint_gate import FailpointGate
 from support.http_api import get_token
 from support.roles import create_role_client, list_audit_events
 from support.storage import kill_workers
@@ -143,3 +145,33 @@ def test_a_deletion_calls_no_successful_batch_unsuccessful(start_cluster, tmp_pa
         )
         result = cluster.run_command("dataset", "delete", "t", "--where", "value = 1")
     assert "repair of its export" in result.stderr and "unsuccessful" not in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_state"),
+    [([], "aborted"), (["--output", "-"], "aborted"), (["--run-id", "night"], "succeeded")],
+    ids=["plain", "stdout", "run_id"],
+)
+def test_an_interrupted_single_job_command_cancels_a_job_without_a_run_id(start_cluster, options, expected_state):
+    cluster = start_cluster(2)
+    ingest_values(cluster, "t", range(10))
+    gate = FailpointGate(cluster, "round.before_open")
+    process = cluster.start_command("totals", "t", "--sum", "value", *options)
+    gate.wait_for_thread()
+    process.send_signal(signal.SIGINT)
+    cluster.finish_command(process, expected_status=-signal.SIGINT)
+    (batch,) = cluster.run_json("batch", "list")["batches"]
+    gate.release_thread()
+    (report,) = cluster.run_json("batch", "wait", batch["batch_id"], expected_status=None)["jobs"]
+    assert report["state"] == expected_state
+
+
+def test_an_interrupted_command_ends_without_a_leader(start_cluster):
+    cluster = start_cluster(2)
+    ingest_values(cluster, "t", range(10))
+    gate = FailpointGate(cluster, "round.before_open")
+    process = cluster.start_command("totals", "t", "--sum", "value")
+    gate.wait_for_thread()
+    cluster.kill_process("coordinator-0")
+    process.send_signal(signal.SIGINT)
+    assert process.wait(timeout=30) == -signal.SIGINT

@@ -2,11 +2,9 @@
 
 import contextlib
 import http.client
-import signal
 
 import pytest
 from support.commands import ingest_values, try_command, write_text
-from support.failpoint_gate import FailpointGate
 from support.http_api import get_http_address, get_token, read_metrics
 from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from support.roles import call_http, create_role_client
@@ -62,22 +60,6 @@ def test_a_replayed_failure_calls_no_later_export_earlier(cluster, tmp_path):
     result = try_command(cluster, *arguments)
     with raise_as_bug():
         assert "earlier export" not in result.stdout + result.stderr
-
-
-@mark_open_bug("SIGINT ends the command without a cancellation")
-def test_an_interrupted_single_job_command_cancels_its_job(start_cluster):
-    cluster = start_cluster(2)
-    ingest_values(cluster, "t", range(10))
-    gate = FailpointGate(cluster, "round.before_open")
-    process = cluster.start_command("totals", "t", "--sum", "value")
-    gate.wait_for_thread()
-    process.send_signal(signal.SIGINT)
-    cluster.finish_command(process, expected_status=None)
-    (batch,) = cluster.run_json("batch", "list")["batches"]
-    gate.release_thread()
-    (report,) = cluster.run_json("batch", "wait", batch["batch_id"], expected_status=None)["jobs"]
-    with raise_as_bug():
-        assert report["state"] == "aborted"
 
 
 @mark_open_bug("only a leader verifies role tokens")

@@ -32,17 +32,6 @@ constexpr double kMaxLogIntervalSeconds = 60;
 
 bool is_running(const Json& job) { return job["state"] == "running"; }
 
-// Returns a random ID, and the same one after load_file_support has replaced the program.
-std::string generate_invocation_id() {
-  constexpr const char* kVariableName = "TERCET_INVOCATION_ID";
-  const std::string prefix = format_text("{}:", getpid());
-  const char* value = std::getenv(kVariableName);
-  if (value != nullptr && std::string_view(value).starts_with(prefix)) return value + prefix.size();
-  std::string id = generate_random_id();
-  if (setenv(kVariableName, (prefix + id).c_str(), 1) != 0) throw std::bad_alloc();
-  return id;
-}
-
 // Reports on stderr: to a terminal a status line and each job as it ends, and to a log a periodic line.
 class BatchProgress {
  public:
@@ -166,6 +155,16 @@ void add_run_options(CLI::App& command, RunOptions& options) {
 void add_export_fields(ClusterClient& cluster, Json& request, const ExportOptions& output) {
   request["export_file_system_id"] = find_export_file_system(cluster, output);
   add_previous_exports(cluster, request, output);
+}
+
+std::string generate_invocation_id() {
+  constexpr const char* kVariableName = "TERCET_INVOCATION_ID";
+  const std::string prefix = format_text("{}:", getpid());
+  const char* value = std::getenv(kVariableName);
+  if (value != nullptr && std::string_view(value).starts_with(prefix)) return value + prefix.size();
+  std::string id = generate_random_id();
+  if (setenv(kVariableName, (prefix + id).c_str(), 1) != 0) throw std::bad_alloc();
+  return id;
 }
 
 std::string get_batch_target(const std::string& batch_id) { return "/v1/batches/" + encode_url_component(batch_id); }

@@ -17,6 +17,9 @@ void add_output_options(CLI::App& command, ExportOptions& options);
 // Adds --run-id, --no-wait and the output options.
 void add_run_options(CLI::App& command, RunOptions& options);
 
+// Returns a random ID, and the same one after load_file_support has replaced the program. It names a batch without a
+// run ID.
+std::string generate_invocation_id();
 std::string get_batch_target(const std::string& batch_id);
 
 // Submits `request`, which has `is_streaming` and a manifest, a rerun or a repair. Returns the batch.

@@ -4,6 +4,7 @@
 
 #include "cli/batch_runner.h"
 #include "cli/file_support.h"
+#include "cli/interrupt_guard.h"
 #include "cli/manifest_file.h"
 #include "cli/output_path.h"
 #include "cli/row_printer.h"
@@ -94,6 +95,9 @@ void add_job_command(CLI::App& app, CommandContext& context, const JobKind& kind
         output_path.empty() || output_path == kStdoutPath || (kind.has_parts != nullptr && kind.has_parts(*job)),
         "--output: this job has no rows to export; `tercet batch results` writes its result to a file");
     options->prints_rows = true;
+    // With a run ID, a repeated command reattaches.
+    std::optional<InterruptGuard> guard;
+    if (options->batch_id.empty() && !options->is_detached) guard.emplace(context, generate_invocation_id());
     run_manifest(context, *command, {{"jobs", Json::array({*job})}}, *options);
   });
 }
