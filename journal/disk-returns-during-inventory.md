@@ -13,7 +13,6 @@ had the healthy disk and an inventory without it. The same gap exists for a dire
 **Fix.** Absence is no evidence. No worker is drained or removed while any segment has no copy that is up on another. The flag is deleted. The same rule
 already guards the quarantine.
 
-**Cost.** Segments that are lost for good block the decommission of every worker, not only of those that may hold them, until their ingests, datasets or
-batches are removed. The command says so while it waits.
+**Cost.** Segments that are lost for good delay the decommission of every worker until the operator [confirms the loss](lost-segment-blocks-decommission.md).
 
 **Tests.** `absent_disks: a_disk_that_returns_during_an_inventory_keeps_its_worker` and `a_decommission_waits_until_segments_without_a_copy_are_removed`. Both failed without the fix.

@@ -7,6 +7,7 @@ import time
 
 import pytest
 from support.cluster import wait_until
+from support.commands import try_finish_command
 from support.disks import (
     UNSHARE,
     fill_disk,
@@ -22,6 +23,7 @@ from support.storage import (
     assert_dataset_equals,
     configure_storage,
     generate_rows,
+    ingest_rows,
     kill_workers,
     list_groups,
     read_if_present,
@@ -260,6 +262,20 @@ def test_a_decommission_waits_until_segments_without_a_copy_are_removed(start_cl
         process.wait(timeout=8)
     cluster.run_command("dataset", "drop", "t")
     assert "segments have no copy that is up" in cluster.finish_command(process).stderr
+
+
+def test_a_forced_decommission_ends_beside_lost_segments_and_moves_the_others(start_cluster):
+    cluster = start_cluster(3, options=TWO_DISKS)
+    ingest_rows(cluster, "lost", generate_rows(100, seed=0))
+    cluster.wait_until_healthy()
+    lost_paths = list(cluster.cluster_directory.glob("data/worker-*/disk-*/segments/*"))
+    tables = store_only_copies(cluster)
+    for name in {path.name for path in lost_paths}:
+        (cluster.get_data_directory("worker-0") / "disk-1/segments" / name).unlink()
+    cluster.run_command("cluster", "up")
+    result = try_finish_command(cluster.start_command("cluster", "decommission", "worker-0", "--force"), 60)
+    assert result.returncode == 0, result.stderr
+    assert_dataset_equals(cluster, "t", tables)
 
 
 def test_a_partial_copy_moves_to_a_disk_with_space_for_its_group(start_cluster):

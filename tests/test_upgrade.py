@@ -219,6 +219,10 @@ def test_disks_tokens_tables_and_summaries_of_the_release_open_whole(request, tm
     # The summaries of 0.4.0 do not identify their history, so docs/incremental.md says that they are not reused.
     check_disks_fixture(cluster, tmp_path, is_reuse_expected=False)
     wait_until(lambda: not any(path.exists() for path in summary_paths), "the release's summary files are deleted")
+    cluster.stop_cluster()
+    assert max(magic[-1] - ord("0") if magic.startswith(b"TCT") else magic[5] for magic in list_magics(cluster)) == 6
+    cluster.run_command("cluster", "up")
+    cluster.wait_until_healthy()
     cluster.run_command("cluster", "finalize")
     cluster.run_checked_batch(create_disks_fixture.INCREMENTAL_JOBS)
     cluster.stop_cluster()

@@ -28,11 +28,11 @@ void run_init(CommandContext& context, const Path& host_list_path, const Deploym
           worker_count, hosts.size(), escape_control_characters(hosts_directory), url));
 }
 
-void run_decommission(CommandContext& context, const std::vector<std::string>& worker_ids) {
+void run_decommission(CommandContext& context, const std::vector<std::string>& worker_ids, bool is_forced) {
   get_administrator_directory(context);
   WaitReporter progress;
   const std::vector<std::string> running_ids =
-      decommission_workers(context.get_cluster(), worker_ids, progress.get_callback());
+      decommission_workers(context.get_cluster(), worker_ids, is_forced, progress.get_callback());
   progress.erase_line();
   context.print_result(
       {{"is_removed", running_ids.empty()}, {"running_workers", running_ids}},
@@ -85,7 +85,10 @@ void add_administration_commands(CLI::App& cluster, CommandContext& context) {
   const auto worker_ids = std::make_shared<std::vector<std::string>>();
   CLI::App* decommission = cluster.add_subcommand("decommission", "Move workers' data to the others and remove them");
   decommission->add_option("worker_ids", *worker_ids, "IDs from `cluster status`")->required();
-  decommission->callback([&context, worker_ids] { run_decommission(context, *worker_ids); });
+  const CLI::Option* force_removal = decommission->add_flag(
+      "--force", "Proceed although segments are lost; gives up copies on these workers' failed disks");
+  decommission->callback(
+      [&context, worker_ids, force_removal] { run_decommission(context, *worker_ids, force_removal->count() > 0); });
 
   CLI::App* recover = cluster.add_subcommand("recover", "Rebuild a lost catalog from the workers' commit records");
   const CLI::Option* force =

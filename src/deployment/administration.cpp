@@ -123,15 +123,15 @@ std::vector<ProcessEntry> remove_workers(ClusterLayout& layout, std::span<const 
 }
 
 Json call_worker_route(ClusterClient& cluster, std::string_view method, const ProcessEntry& worker,
-                       std::string_view suffix, const Json& body = Json::object()) {
+                       std::string_view suffix, const Json& body) {
   return cluster.call_api(method, format_text("/v1/workers/{}{}", worker.index, suffix), body);
 }
 
 // Returns false if a failure since the drain has made segments depend on a worker again.
-bool try_remove_members(ClusterClient& cluster, std::span<const ProcessEntry> workers) {
+bool try_remove_members(ClusterClient& cluster, std::span<const ProcessEntry> workers, bool is_forced) {
   try {
     for (const ProcessEntry& worker : workers)
-      call_worker_route(cluster, "DELETE", worker, "", {{"is_configured", true}});
+      call_worker_route(cluster, "DELETE", worker, "", {{"is_configured", true}, {"force", is_forced}});
     return true;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kConflict) throw;
@@ -151,7 +151,7 @@ std::vector<std::string> list_running_workers(ClusterClient& cluster, std::span<
   return ids;
 }
 
-void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers,
+void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers, bool is_forced,
                    const ProgressCallback& show_progress) {
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     uint64_t segment_count = 0;
@@ -159,7 +159,7 @@ void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers
     bool is_finished = true;
     bool is_needed_by_jobs = false;
     for (const ProcessEntry& worker : workers) {
-      const Json state = call_worker_route(cluster, "POST", worker, "/drain");
+      const Json state = call_worker_route(cluster, "POST", worker, "/drain", {{"force", is_forced}});
       segment_count += state.value("remaining_segment_count", uint64_t{0});
       unavailable_count = state.value("unavailable_segment_count", uint64_t{0});
       is_needed_by_jobs |= state.value("is_needed_by_jobs", false);
@@ -168,11 +168,8 @@ void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers
     if (is_finished) return;
     std::string progress = format_text("{} segments remain to be moved", segment_count);
     if (unavailable_count > 0) {
-      progress += format_text(
-          "; {} segments have no copy that is up: start their workers and mount their disks, or remove their ingests "
-          "or "
-          "batches",
-          unavailable_count);
+      progress += format_text("; {} segments have no copy that is up: start their workers and mount their disks{}",
+                              unavailable_count, is_forced ? "" : ", or pass --force if they are lost for good");
     }
     if (is_needed_by_jobs) progress += "; a job without a spare round must end or be cancelled";
     show_progress(progress);
@@ -182,7 +179,7 @@ void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers
 }  // namespace
 
 std::vector<std::string> decommission_workers(ClusterClient& cluster, std::span<const std::string> worker_ids,
-                                              const ProgressCallback& show_progress) {
+                                              bool is_forced, const ProgressCallback& show_progress) {
   ClusterLayout layout = cluster.get_layout();
   check_input(layout.host.empty(), "use the directory that `tercet cluster init` wrote, not that of a host");
   std::vector<ProcessEntry> workers;
@@ -192,10 +189,10 @@ std::vector<std::string> decommission_workers(ClusterClient& cluster, std::span<
   }
   remove_workers(layout, worker_ids);  // Checks what would remain.
   do {
-    drain_workers(cluster, workers, show_progress);
+    drain_workers(cluster, workers, is_forced, show_progress);
     if (layout.is_local) continue;
     if (auto ids = list_running_workers(cluster, workers, show_progress); !ids.empty()) return ids;
-  } while (!try_remove_members(cluster, workers));
+  } while (!try_remove_members(cluster, workers, is_forced));
   evaluate_failpoint("decommission.after_removal");
   const File lock = lock_cluster_directory(layout.directory);
   layout = ClusterLayout::read_layout(layout.directory);

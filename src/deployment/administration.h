@@ -10,7 +10,7 @@ namespace tercet {
 // data directories stay. Workers on other hosts cannot be stopped from here: while some run, nothing is removed, and
 // their IDs are returned.
 std::vector<std::string> decommission_workers(ClusterClient& cluster, std::span<const std::string> worker_ids,
-                                              const ProgressCallback& show_progress);
+                                              bool is_forced, const ProgressCallback& show_progress);
 
 // Replaces etcd's state by an empty one if its members cannot restore a quorum, then has the leader rebuild the catalog
 // from the workers' commit records. Returns the leader's report. `is_forced` proceeds although workers are missing.

@@ -53,8 +53,7 @@ void check_acknowledged(const DatasetCatalog& current, const DatasetCatalog& rec
     throw_error(
         ErrorCode::kConflict,
         "sequence={} was acknowledged in another history than the workers have, as after a disk from after a backup "
-        "has "
-        "joined the restored cluster; restore the backup again, or pass --force to give up that history's changes",
+        "has joined the restored cluster; restore the backup again, or pass --force to give up that history's changes",
         position.sequence);
   }
 }

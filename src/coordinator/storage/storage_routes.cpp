@@ -56,6 +56,8 @@ void forget_removed_workers(Membership& membership, const Json& indexes) {
   membership.forget_unconfigured_workers();
 }
 
+bool has_flag(const Json& body, const char* name) { return body.is_object() && body.value(name, Json()) == true; }
+
 }  // namespace
 
 Json StorageRoutes::update_settings(const HttpRequest& request, const Json& changes) {
@@ -128,13 +130,13 @@ StorageRoutes::StorageRoutes(HttpServer& server, CatalogService& catalog, Replic
     check_input(body.is_object() && body.value("worker_count", Json(0U)).is_number_unsigned(),
                 "the body must be an object with an unsigned \"worker_count\"");
     forget_removed_workers(membership, body.value("removed_workers", Json::array()));
-    Json report = recovery.recover_catalog(body.value("worker_count", size_t{0}), body.value("force", Json()) == true);
+    Json report = recovery.recover_catalog(body.value("worker_count", size_t{0}), has_flag(body, "force"));
     if (report["is_finished"] == true) log_audit_event(request.caller.token_name, request.action, "catalog");
     return report;
   });
-  server.add_json_route("POST", "/v1/workers/{index}/drain", [&](const HttpRequest& request, const Json&) {
+  server.add_json_route("POST", "/v1/workers/{index}/drain", [&](const HttpRequest& request, const Json& body) {
     const WorkerId worker = parse_worker_index(request);
-    const DrainProgress progress = registry.drain_worker(worker, request.caller.token_name);
+    const DrainProgress progress = registry.drain_worker(worker, has_flag(body, "force"), request.caller.token_name);
     const bool is_needed_by_jobs = operations.get_gateway().has_irreplaceable_attempts(worker);
     return Json{{"is_finished", progress.is_finished && !is_needed_by_jobs},
                 {"remaining_segment_count", progress.remaining_segment_count},
@@ -147,7 +149,7 @@ StorageRoutes::StorageRoutes(HttpServer& server, CatalogService& catalog, Replic
     return Json::object();
   });
   server.add_json_route("DELETE", "/v1/workers/{index}", [&](const HttpRequest& request, const Json& body) {
-    registry.remove_worker(parse_worker_index(request), body.is_object() && body.value("is_configured", Json()) == true,
+    registry.remove_worker(parse_worker_index(request), has_flag(body, "is_configured"), has_flag(body, "force"),
                            request.caller.token_name);
     return Json::object();
   });

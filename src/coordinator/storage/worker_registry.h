@@ -26,18 +26,19 @@ class WorkerRegistry {
   // Removes the drained workers that only the configuration lists as removed.
   void remove_unconfigured_workers();
 
-  // These two take the lock, and are idempotent.
-  DrainProgress drain_worker(WorkerId id, std::string_view token_name);
+  // These two take the lock, and are idempotent. With `is_forced`, they trust the worker's inventory although a segment
+  // has no copy that is up.
+  DrainProgress drain_worker(WorkerId id, bool is_forced, std::string_view token_name);
   // Throws kConflict if segments depend on the worker, and kUnavailable until the removal is recorded.
   // An `id` that is no member stays available to a future worker, unless the caller states that it `is_configured`.
-  void remove_worker(WorkerId id, bool is_configured, std::string_view token_name);
+  void remove_worker(WorkerId id, bool is_configured, bool is_forced, std::string_view token_name);
 
  private:
   struct DependentSegments {
     size_t count = 0;            // They would lack a copy without the worker.
     size_t last_copy_count = 0;  // Those of them that would have none.
   };
-  DependentSegments count_dependent_segments(WorkerId id);
+  DependentSegments count_dependent_segments(WorkerId id, bool is_forced = false);
   // Has the worker's segments of running ingests copied.
   void stage_uploaded_segments(WorkerId id);
   void check_remaining_domains(WorkerId id);
