@@ -4,7 +4,6 @@ import gzip
 
 import pytest
 from support.storage import configure_storage
-from test_add_column import add_column
 from test_ingest import ingest_within_memory_limit
 from test_ingest_retractions import read_net_values, retract_files
 from test_ingest_skip_stored import Spool, forget_ingests
@@ -390,17 +389,6 @@ def test_the_undo_of_a_part_is_noticed_after_a_retraction_and_a_repetition(spool
     spool.run_ingest("--batch-id", "again")
     undo_batch(spool, "part")
     assert "its records 2 to 2 were undone" in try_store_file(spool, "log.csv", [1, 2, 3])[1]
-
-
-@pytest.mark.parametrize("options", [[], ["--batch-id", "large"]], ids=str)
-def test_a_much_larger_retraction_cancels_a_file(spool, options):
-    spool.write_file("other.csv", [3, 4])
-    store_file(spool, "log.csv", [1, 2])
-    if options:
-        add_column(spool, "rack")
-    retract_files(spool, {"x": [*range(100, 50_000), 1, 2, 3, *range(50_000, 100_000)]}, *options)
-    assert try_store_file(spool, "other.csv", [3, 4, 5])[0] == 0
-    assert "undone or retracted" in try_store_file(spool, "log.csv", [1, 2, 6])[1]
 
 
 def test_a_renamed_file_is_edited_after_its_duplicate_was_retracted(spool):

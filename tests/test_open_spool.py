@@ -74,11 +74,11 @@ def test_skip_stored_omits_no_record_of_a_new_file(cluster, spool, first_file):
         check_values(spool, monday + tuesday)
 
 
-@mark_open_bug("a retraction of over 262,144 records is attributed to files by a sample", is_strict=False)
+@mark_open_bug("a retraction is attributed to files by a sample of its records", is_strict=False)
 def test_a_file_that_a_much_larger_retraction_has_cancelled_is_not_shortened(cluster, spool):
     spool.write_file("a.csv", [1, 2])
     spool.store_new()
-    values = [*range(100, 50_000), 1, 2, *range(50_000, 300_000)]
+    values = [*range(100, 50_000), 1, 2, *range(50_000, 100_000)]
     assert try_ingest(spool, "--retract", path=write_text(cluster, "n\n" + "".join(f"{value}\n" for value in values)))
     spool.write_file("a.csv", [1, 2, 3])
     if try_ingest(spool, "--skip-stored"):

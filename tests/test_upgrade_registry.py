@@ -3,11 +3,12 @@
 import pytest
 from support.cluster import Cluster
 from support.open_bugs import mark_open_bug, raise_as_bug
+from test_ingest_file_rules import needs_namespaces
 from test_ingest_retractions import read_net_values, retract_files
 from test_ingest_skip_stored import Spool, forget_ingests
 from test_ingest_version_history import store_file, try_store_file
 from upgrade.archives import extract_archive
-from upgrade.create_registry_fixture import HISTORIES, get_archive_path
+from upgrade.create_registry_fixture import HISTORIES, get_archive_path, ingest_mounted_directory
 
 
 @pytest.fixture
@@ -63,3 +64,14 @@ def test_the_undo_of_the_first_part_of_a_log_is_noticed(cluster):
     status, _ = try_store_file(make_spool(cluster, "grown"), "log.csv", [1, 2, 3, 4])
     with raise_as_bug():
         assert status == 2
+
+
+@needs_namespaces
+@mark_open_bug("release 0.4.0 stored no batch ID for the new path of a rotated log")
+def test_a_rotated_log_is_replaced(cluster):
+    spool = make_spool(cluster, "rotated")
+    spool.write_file("log-1.csv", [1, 9, 3])
+    result = ingest_mounted_directory(cluster, spool.directory, "--replace", "first")
+    with raise_as_bug():
+        assert "still has records" not in result.stderr
+    assert spool.read_values() == [1, 3, 9]

@@ -4,6 +4,7 @@ PYTHONPATH=.:tests python -m upgrade.create_registry_fixture VERSION RELEASE/bin
 """
 
 import shutil
+import subprocess
 import sys
 from pathlib import Path
 
@@ -30,6 +31,27 @@ def get_archive_path(version):
     return Path(__file__).with_name(f"{version}-registry.tar.xz")
 
 
+def ingest_mounted_directory(cluster, directory, *options):
+    """Ingest `directory` into the dataset `rotated` from a path that is the same on every machine."""
+    script = 'mount --bind "$1" /mnt && shift && exec "$@"'
+    command = [cluster.program, "--cluster", cluster.cluster_directory, "ingest", "rotated", "/mnt", *options]
+    return subprocess.run(
+        ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh", directory, *command],
+        env=cluster.environment,
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+
+
+def store_rotated_log(cluster, directory):
+    directory.mkdir()
+    (directory / "log.csv").write_text("n\n1\n2\n3\n")
+    ingest_mounted_directory(cluster, directory, "--batch-id", "first").check_returncode()
+    (directory / "log.csv").rename(directory / "log-1.csv")
+    ingest_mounted_directory(cluster, directory, "--skip-stored").check_returncode()
+
+
 def fill_cluster(cluster, input_directory):
     settings = [f"batch_retention_seconds={RETENTION_SECONDS}", "index_buffer_entry_count=4"]
     cluster.run_command("storage", "configure", *settings)
@@ -43,6 +65,7 @@ def fill_cluster(cluster, input_directory):
             else:
                 options = {"append": ["--skip-stored"], "retract": ["--retract"]}.get(action, [])
                 cluster.run_command("ingest", dataset, path, "--batch-id", index, *options)
+    store_rotated_log(cluster, input_directory / "rotated")
     for index in range(150):  # These cause a checkpoint, so that a later release does not replay the undos.
         cluster.run_command("ingest", "other", path, "--batch-id", index)
     cluster.run_command("dataset", "drop", "other")

@@ -189,16 +189,6 @@ std::set<uint64_t> select_checksums(const TrackedFile& file, uint64_t record_cou
   return checksums;
 }
 
-std::vector<uint64_t> list_negated_checksums(const TrackedFile& file, const InputOptions& options) {
-  std::vector<uint64_t> checksums;
-  read_blocks_in_order(file, options, [&](BlockView& block) {
-    if (checksums.size() >= file.records.count) return;
-    NegatedView view(block, file.records.word_count);
-    checksums.append_range(list_keyed_checksums(view, file.records.word_count, options.checksum_key));
-  });
-  return checksums;
-}
-
 std::optional<FileVersion> find_untracked_prefix(TrackedFile& file, RegistryView& registry, bool skips_stored_files,
                                                  const InputOptions& options) {
   const UntrackedFiles& untracked_files = registry.fetch_untracked_files();

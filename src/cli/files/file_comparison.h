@@ -27,8 +27,6 @@ std::vector<RegistryMatch> list_stored_prefixes(const TrackedFile& file, std::sp
 // Returns the selected checksums of the first `record_count` records of `file`.
 std::set<uint64_t> select_checksums(const TrackedFile& file, uint64_t record_count, const InputOptions& options,
                                     const std::function<bool(uint64_t)>& is_selected);
-// Returns the checksums of the records that `file` cancels.
-std::vector<uint64_t> list_negated_checksums(const TrackedFile& file, const InputOptions& options);
 
 // Returns the longest untracked file whose records are the first, but not all, of `file`. With `skips_stored_files`
 // it refuses one that was undone or retracted, and otherwise ignores it and adds to `predecessor_retraction_ids`.

@@ -53,12 +53,6 @@ RegistryKey make_successor_key(RecordDigest digest) {
   return hash_key_text(format_text("successor {} {}", digest.count, digest.checksum));
 }
 
-// Exists if the file of retractions with `checksum` cancels the first and last record of a stored file. The `size` of
-// its event is the number of these keys.
-RegistryKey make_cancelled_start_key(uint64_t checksum, uint64_t first_checksum) {
-  return hash_key_text(format_text("retraction start {} {}", checksum, first_checksum));
-}
-
 uint64_t hash_retraction_id(const std::string& ingest_id) { return hash_bytes(view_bytes(ingest_id)); }
 
 std::optional<RecordDigest> find_cancelled_digest(const FileRecords& records) {
@@ -238,17 +232,8 @@ std::set<const FileVersion*> RetractionIndex::fetch_later_retractions(const File
 void RetractionIndex::remove_unrelated_retractions(std::set<const FileVersion*>& retractions, const TrackedFile& file,
                                                    uint64_t record_count, const InputOptions& options) {
   std::set<uint32_t> added_column_counts;
-  std::map<RegistryKey, const FileVersion*> start_keys;
-  for (const FileVersion* retraction : retractions) {
-    added_column_counts.insert(retraction->added_column_count);
-    for (size_t count = 0; retraction->size > 0 && count <= retraction->added_column_count; ++count)
-      start_keys[make_cancelled_start_key(retraction->checksum, file.get_records(count).first_checksum)] = retraction;
-  }
-  registry_.fetch_entries(std::vector(std::from_range, start_keys | std::views::keys));
+  for (const FileVersion* retraction : retractions) added_column_counts.insert(retraction->added_column_count);
   std::set<const FileVersion*> related;
-  for (const auto& [key, retraction] : start_keys) {
-    if (registry_.find_entry(key) != nullptr) related.insert(retraction);
-  }
   const auto is_sampled = [&](uint64_t checksum) { return samples_.contains(checksum); };
   for (const uint32_t count : added_column_counts) {
     for (const uint64_t checksum : select_checksums(file.make_view(count), record_count, options, is_sampled)) {
@@ -256,33 +241,6 @@ void RetractionIndex::remove_unrelated_retractions(std::set<const FileVersion*>&
     }
   }
   std::erase_if(retractions, [&](const FileVersion* retraction) { return !related.contains(retraction); });
-}
-
-void find_cancelled_starts(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options) {
-  uint64_t remaining_count = 1 << 18;  // Of lookups.
-  for (TrackedFile& file : files) {
-    if (!file.is_retraction() || !file.status || file.records.count <= file.cancelled_checksums.size()) continue;
-    std::vector<TrackedFile> views = file.list_earlier_views();
-    views.push_back(file);
-    std::erase_if(views, [](const TrackedFile& view) { return !view.records.may_cancel_file(); });
-    const uint64_t lookup_count = file.records.count * views.size();
-    if (lookup_count > remaining_count ||
-        std::ranges::any_of(views, [&](const TrackedFile& view) { return has_original_file(view.records, registry); }))
-      continue;
-    remaining_count -= lookup_count;
-    if (file.cancelled_first_checksums) continue;  // A repeated commit must not outlast its guard again.
-    std::set<uint64_t>& first_checksums = file.cancelled_first_checksums.emplace();
-    for (const TrackedFile& view : views) {
-      std::vector<uint64_t> checksums = list_negated_checksums(view, options);
-      std::ranges::sort(checksums);
-      registry.fetch_entries(std::vector(std::from_range, checksums | std::views::transform(make_first_record_key)));
-      for (const uint64_t checksum : checksums) {
-        const RegistryMatch* match = registry.find_entry(make_first_record_key(checksum));
-        if (match != nullptr && std::ranges::binary_search(checksums, match->version.value().last_record_checksum))
-          first_checksums.insert(checksum);
-      }
-    }
-  }
 }
 
 void fetch_retractions(std::span<const FileVersion> versions, RegistryView& registry) {
@@ -421,7 +379,6 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
       events.add_event(*digest, {.added_column_count = file.records.added_column_count,
                                  .record_count = digest->count,
                                  .checksum = file.records.negated_checksum,
-                                 .size = file.cancelled_first_checksums ? file.cancelled_first_checksums->size() : 0,
                                  .ingest_id = ingest_id,
                                  .is_appended = file.stored_record_count > 0,
                                  .scattered_checksums = file.cancelled_checksums,
@@ -430,8 +387,6 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
       if (!logs.contains(count)) logs[count] = read_log(make_log_key(count), registry);
       logs[count].push_back(*digest);
     }
-    for (const uint64_t checksum : file.cancelled_first_checksums.value_or(std::set<uint64_t>()))
-      entries.push_back({.key = make_cancelled_start_key(file.records.negated_checksum, checksum)});
     retraction_count += file.records.may_cancel_file() ? 1 : 0;
     if (file.predecessor_retraction_ids.empty()) continue;
     constexpr size_t kMaxIdCount = 256;  // An entry must fit a page of the index.

@@ -73,10 +73,6 @@ class RetractionIndex {
   std::unordered_multimap<uint64_t, const FileVersion*> samples_;
 };
 
-// Sets `cancelled_first_checksums` for --retract, since the sample of a large file misses the small files that it
-// cancels. That costs a lookup per record, so it omits the files beyond a limit.
-void find_cancelled_starts(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options);
-
 // Returns whether `file` cancels the next version of a retracted file, and so continues no earlier retraction.
 bool cancels_successor(const TrackedFile& file, const RegistryView& registry);
 

@@ -527,7 +527,6 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
                 file.records.count - prefix->version.record_count);
   }
   check_first_rows_are_new(new_files, registry);
-  find_cancelled_starts(files, registry, options);
 }
 
 void check_batch_not_forgotten(std::span<TrackedFile> files, RegistryView& registry, const std::string& ingest_id) {
@@ -548,8 +547,7 @@ void check_batch_not_forgotten(std::span<TrackedFile> files, RegistryView& regis
   }
 }
 
-void find_repeated_versions(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options) {
-  find_cancelled_starts(files, registry, options);
+void find_repeated_versions(std::span<TrackedFile> files, const RegistryView& registry, const InputOptions& options) {
   for (TrackedFile& file : files) {
     file.repeated_checksum = 0;
     const RegistryMatch* previous = find_path_version(file, registry);

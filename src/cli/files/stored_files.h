@@ -26,8 +26,8 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
                            size_t thread_count);
 // For an ingest that stores the whole files anyway. Requires that it repeats no forgotten one with the same ID.
 void check_batch_not_forgotten(std::span<TrackedFile> files, RegistryView& registry, const std::string& ingest_id);
-// For such an ingest. Finds the stored versions that the files start with or cancel, for list_new_entries.
-void find_repeated_versions(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options);
+// For such an ingest. Sets `repeated_checksum`.
+void find_repeated_versions(std::span<TrackedFile> files, const RegistryView& registry, const InputOptions& options);
 // Requires that replacing the ingest `replaced_id` by `files` neither removes other files nor stores rows twice. It
 // follows check_files_not_grown or check_batch_not_forgotten.
 void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,

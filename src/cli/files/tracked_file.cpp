@@ -112,10 +112,6 @@ uint64_t hash_file_sample(const std::string& path, uint64_t size) {
 
 RegistryKey make_text_sizes_key() { return hash_key_text("text sizes"); }
 
-RegistryKey make_first_record_key(uint64_t first_checksum) {
-  return hash_key_text(format_text("first {}", first_checksum));
-}
-
 RegistryKey make_content_key(uint64_t record_count, uint64_t checksum) {
   return hash_key_text(format_text("content {} {}", record_count, checksum));
 }
@@ -144,7 +140,9 @@ RegistryKey TrackedFile::make_status_key() const {
 }
 RegistryKey TrackedFile::make_content_key() const { return tercet::make_content_key(records.count, records.checksum); }
 RegistryKey TrackedFile::make_path_key() const { return hash_key_text("path " + identity); }
-RegistryKey TrackedFile::make_first_record_key() const { return tercet::make_first_record_key(records.first_checksum); }
+RegistryKey TrackedFile::make_first_record_key() const {
+  return hash_key_text(format_text("first {}", records.first_checksum));
+}
 
 std::vector<RegistryKey> TrackedFile::list_sample_keys() const {
   std::vector<RegistryKey> keys;

@@ -55,7 +55,6 @@ uint64_t hash_file_sample(const std::string& path, uint64_t size);
 
 // The `record_samples` of this key's version are the sizes of the texts of all TrackedFile::make_text_key.
 RegistryKey make_text_sizes_key();
-RegistryKey make_first_record_key(uint64_t first_checksum);
 RegistryKey make_content_key(uint64_t record_count, uint64_t checksum);
 // Each ingest that compares device names with its dataset's writes this key, and has it in its guard.
 RegistryKey make_device_names_key();
@@ -114,9 +113,7 @@ struct TrackedFile {
   std::string unterminated_text;              // The leading text, if the file has one record, which may be incomplete.
   std::vector<uint64_t> scattered_checksums;  // Ascending; see FileVersion.
   std::vector<uint64_t> cancelled_checksums;  // Likewise, of the records that it may cancel.
-  // Of the first records of the stored files whose ends it cancels; absent unless they were looked up.
-  std::optional<std::set<uint64_t>> cancelled_first_checksums;
-  bool is_size_exact = false;       // `status` still held after `records` were read.
+  bool is_size_exact = false;                 // `status` still held after `records` were read.
   std::vector<TrackedFile> copies;  // The other files of this ingest that had the same records, and are skipped.
   // Of the first records, which earlier ingests have stored.
   uint64_t stored_record_count = 0;
