@@ -14,7 +14,7 @@ beside a held snapshot fails and names `batch delete`. The sort of `compact --ne
 a deletion right after an ingest still filled the disks; rewrites now also count the last 5 s of growth of the stored copies.
 
 The disks tester (a model) found two regressions of the first version. One full worker blocked every change, since a third copy was booked on it (DK1); a change now needs
-the space only in two domains. And third copies of stored outputs were made to leave 10%, so `cluster wait` never ended on fuller disks (DK2); that is undone.
+the space only in two domains. And third copies of stored outputs were made to leave 10%, so `cluster wait` (DK2) and the decommission of a dead worker (DK5) never ended on fuller disks; that is undone.
 
 **Cost.** The estimate is the size of the rewritten segments, so a change that removes most of their rows turns to steps, or fails beside a held snapshot, sooner than it must.
 A change that does not fit waits 7 s before its steps. `compact --net` of a dataset above about 35% of the disks fails, possibly only after its sort.
