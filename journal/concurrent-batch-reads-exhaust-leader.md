@@ -12,6 +12,6 @@ is built. Sharing one loaded copy would not cover reads of different batches.
 
 **Cost.** Such reads wait for each other, and get status 503 after 30 s.
 
-**Still open.** No check covers the catalog's own growth, or request bodies beside admitted plans.
+**Still open.** No check covers request bodies beside admitted plans. [The catalog's growth](catalog-outgrows-capped-leader.md) has one.
 
 **Test.** `test_concurrent_reads_of_a_large_ended_batch_restart_no_leader` in `tests/test_server_bounds.py`.

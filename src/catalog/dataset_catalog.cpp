@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "catalog/catalog_size.h"
 #include "catalog/message_compression.h"
 #include "storage/secondary_times.h"
 
@@ -285,7 +286,9 @@ DatasetCatalog take_checkpoint(ByteSpan& stream) {
 }
 
 void append_checkpoint(Bytes& stream, const DatasetCatalog& catalog) {
-  Bytes body = encode_for_version(catalog, catalog.feature_version);
+  Bytes body;
+  body.reserve(estimate_catalog_size(catalog) / 8 * 9);  // A reallocation needs three times the size.
+  MessageWriter{body, catalog.feature_version}(catalog);
   if (catalog.feature_version >= kCompressedCheckpointVersion) body = compress_message(body);
   append_commit_record(stream, catalog.position, body, catalog.feature_version);
 }

@@ -4,12 +4,16 @@
 
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "base/memory_cap.h"
+#include "catalog/catalog_size.h"
 
 namespace tercet {
 namespace {
 
 constexpr size_t kMinLogBytes = 64 * kKiB;
 constexpr size_t kMaxKeyPrefixCount = 32;
+// During a checkpoint or a load, memory holds the catalog, its encoding, the compression buffer and the history.
+constexpr uint64_t kCatalogMemoryFactor = 5;
 
 std::string get_key_prefix(uint64_t index) { return format_text("{}{:016x}/", kChangePrefix, index); }
 
@@ -18,6 +22,16 @@ WriteBatch make_checkpoint_batch(const DatasetCatalog& catalog) {
   WriteBatch batch{.puts = {{kCheckpointKey, {}}, {kCheckpointHashKey, encode_message(catalog.position.history_hash)}}};
   append_checkpoint(batch.puts[0].second, catalog);
   return batch;
+}
+
+// Refuses only changes that add statistics, so that a full catalog can still shrink.
+void check_catalog_memory(const DatasetCatalog& catalog, const CatalogChange& change) {
+  const uint64_t growth_bytes = get_usable_memory_bytes() ? estimate_statistics_growth(catalog, change) : 0;
+  if (growth_bytes == 0) return;
+  // The request holds a second copy. After its refusal, narrower datasets therefore still have room.
+  const uint64_t required_bytes = kCatalogMemoryFactor * (estimate_catalog_size(catalog) + 2 * growth_bytes);
+  check_memory_cap(required_bytes, "more column statistics in the catalog, unless a dataset is dropped",
+                   /*growth_bytes=*/required_bytes);
 }
 
 }  // namespace
@@ -68,6 +82,7 @@ int64_t CatalogLog::get_retention_time() const {
 }
 
 void CatalogLog::append_change(const CatalogChange& change) {
+  check_catalog_memory(catalog_, change);
   const Bytes body = catalog_.encode_change(change);
   evaluate_failpoint("catalog.before_apply");
   reserve_commit_record(stream_, body);

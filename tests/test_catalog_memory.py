@@ -1,0 +1,63 @@
+"""A capped leader refuses catalog growth that it could not checkpoint or load, and accepts deletions."""
+
+import itertools
+import random
+
+import pytest
+from support.cluster import is_sanitized_build, read_process_state, wait_until
+from support.commands import write_text
+from test_small_leader import count_leader_starts, parse_required_cap, restart_with_cap
+
+pytestmark = pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build has no memory cap")
+
+COLUMN_NAMES = [f"counter_{index}" for index in range(400)]
+
+
+def write_wide_file(cluster, row_count, seed):
+    generator = random.Random(seed)
+    rows = [",".join(map(str, generator.choices(range(10**6), k=len(COLUMN_NAMES)))) for _ in range(row_count)]
+    return write_text(cluster, "\n".join([",".join(COLUMN_NAMES), *rows, ""]))
+
+
+def ingest_until_refused(cluster, dataset_names, row_count):
+    """Return the number of stored ingests, and the arguments and the error of the refused one."""
+    pid = cluster.get_pid("coordinator-0")
+
+    def has_leader_failed():
+        return read_process_state(pid) is None or count_leader_starts(cluster) > 1
+
+    for index, name in enumerate(itertools.islice(dataset_names, 200)):
+        arguments = ["ingest", name, write_wide_file(cluster, row_count, index)]
+        process = cluster.start_command(*arguments)
+        wait_until(lambda process=process: process.poll() is not None or has_leader_failed(), "the ingest ends")
+        assert not has_leader_failed(), f"after {index} ingests"
+        result = cluster.finish_command(process, expected_status=None)
+        if result.returncode != 0:
+            return index, arguments, result.stdout + result.stderr
+    pytest.fail("no ingest was refused")
+
+
+# The statistics of many rows compress less.
+@pytest.mark.parametrize("row_count", [1, 500])
+def test_ingests_into_a_wide_dataset_end_no_capped_leader(start_cluster, row_count):
+    cluster = start_cluster(options=["--coordinator-memory", "32MiB"])
+    ingest_count, arguments, message = ingest_until_refused(cluster, itertools.repeat("counters"), row_count)
+    assert ingest_count >= 16
+    assert "catalog" in message
+    cluster.run_command("ingest", "narrow", write_text(cluster, "value\n1\n"))
+
+    restart_with_cap(cluster, "32MiB")
+    report = cluster.run_batch([{"name": "count", "kind": "totals", "dataset": "counters"}])
+    assert report["jobs"][0]["result"]["rows"] == [{"count": ingest_count * row_count}]
+    cluster.run_command("dataset", "drop", "counters")
+    wait_until(lambda: cluster.run_command(*arguments, expected_status=None).returncode == 0, "the drop frees memory")
+    assert count_leader_starts(cluster) == 2
+
+
+def test_a_refused_dataset_fits_the_cap_that_the_refusal_names(start_cluster):
+    cluster = start_cluster(options=["--coordinator-memory", "32MiB"])
+    dataset_names = (f"counters_{index}" for index in itertools.count())
+    ingest_count, arguments, message = ingest_until_refused(cluster, dataset_names, 1)
+    assert len(cluster.run_json("dataset", "list")["datasets"]) == ingest_count
+    restart_with_cap(cluster, parse_required_cap(message))
+    cluster.run_command(*arguments)
