@@ -9,9 +9,11 @@ writing to the placements that it got before the drain.
 placements when a lease renewal shows another worker count. While an ingest runs, a drain lasts at least 6 s, for that and for
 the workers' reports. Waiting only if segments had been reported missed the newest ones.
 
-**Not covered.** A client that renews no lease in those 6 s but keeps writing can still fail, without storing anything.
-`test_drain_during_ingest.py` shows the discarded placements, and has the expected failure `an_ingest_with_a_late_renewal_survives_a_decommission`:
-the client writes both copies between the end of the drain and the workers' removal.
+**Late renewals.** A client that renewed no lease in those 6 s kept its placements, and wrote both copies between the end of the drain and
+the workers' removal. Placements now expire 3 s after the last request that confirmed them, which costs such a client one more request.
+`test_drain_during_ingest.py`: `an_ingest_with_a_late_renewal_survives_a_decommission`.
+
+**Not covered.** A client that is paused between choosing a placement and writing to it can still fail, without storing anything.
 
 **Test.** `test_decommission.py`: `a_running_ingest_survives_the_removal_of_its_holders`. A finished drain now has made the copies,
 so `an_ingest_waits_for_the_copies_that_a_drain_has_started` checks that a draining worker's copy does not count for a commit.

@@ -7,7 +7,6 @@ import pytest
 from support.cluster import wait_until
 from support.failpoint_gate import FailpointGate
 from support.http_api import send_request
-from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import assert_dataset_equals, finish_ingest, generate_rows, start_ingest
 from test_decommission import get_route, list_holders, request_drain
 
@@ -55,7 +54,6 @@ def test_a_leader_change_does_not_shorten_a_drain(start_cluster):
     assert_dataset_equals(cluster, "t", [TABLE])
 
 
-@mark_open_bug("a worker whose drain has finished still accepts segments")
 def test_an_ingest_with_a_late_renewal_survives_a_decommission(start_cluster):
     cluster = start_cluster(worker_count=2)
     drained_ids = cluster.list_process_ids("worker")
@@ -78,7 +76,5 @@ def test_an_ingest_with_a_late_renewal_survives_a_decommission(start_cluster):
         assert send_request(cluster, "delete", get_route(worker_id))[0] == 200
     renewal_gate.release_thread()
     commit_gate.release_thread()
-    result = cluster.finish_command(ingest, expected_status=None)
-    with raise_as_bug():
-        assert result.returncode == 0, result.stdout
+    finish_ingest(cluster, ingest)
     assert_dataset_equals(cluster, "t", [TABLE])

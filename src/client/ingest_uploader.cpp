@@ -12,6 +12,8 @@ constexpr size_t kMaxPendingBytes = 64 * kMiB;
 constexpr size_t kMaxThreadCount = 32;
 // Each renewal also tells of concurrent ingests, which allow larger segments.
 constexpr Duration kMaxRenewalInterval = 1s;
+// Offers expire unless a renewal confirms them within this time, which is half the minimum duration of a drain.
+constexpr Duration kOfferLifetime = 3s;
 
 // A worker that does not answer in time is replaced by another; each further pass doubles the timeout.
 constexpr Duration kFirstWriteTimeout = 2s;
@@ -89,6 +91,7 @@ void SegmentUploader::record_failure(std::exception_ptr failure) {
 void SegmentUploader::run_lease_loop(Duration interval, uint32_t worker_count) try {
   while (sleep_unless_stopped(interval, stop_source_.get_token())) {
     evaluate_failpoint("ingest.before_renewal");
+    const Clock::time_point request_time = Clock::now();
     const auto response = call_upload_route(cluster_, ExtendUploadRequest{upload_, 0, first_capability_});
     {
       const std::scoped_lock lock(mutex_);
@@ -96,10 +99,12 @@ void SegmentUploader::run_lease_loop(Duration interval, uint32_t worker_count) t
     }
     other_record_count_ = std::max(other_record_count_.load(), response.other_record_count);
     update_slow_addresses(response.slow_addresses);
-    if (std::exchange(worker_count, response.worker_count) == response.worker_count) continue;
     // The remaining offers can name workers that are being decommissioned.
     const std::scoped_lock lock(placement_mutex_);
-    unused_placement_count_ = 0;
+    if (std::exchange(worker_count, response.worker_count) != response.worker_count ||
+        Clock::now() - offer_check_time_ > kOfferLifetime)
+      unused_placement_count_ = 0;
+    offer_check_time_ = std::max(offer_check_time_, request_time);
   }
 } catch (...) {
   record_failure(std::current_exception());
@@ -167,7 +172,8 @@ void SegmentUploader::run_upload_loop() try {
 // once, since a free choice can leave one worker a whole segment ahead.
 PlacementOffer SegmentUploader::choose_placement(const EncodedSegment& segment, bool is_retry) {
   const std::scoped_lock lock(placement_mutex_);
-  if (is_retry || unused_placement_count_ == 0) {
+  if (is_retry || unused_placement_count_ == 0 || Clock::now() - offer_check_time_ > kOfferLifetime) {
+    offer_check_time_ = Clock::now();
     const auto count = static_cast<uint32_t>(std::clamp<size_t>(placed_segment_count_, 1, kMaxPlacementCount));
     offers_ = call_upload_route(cluster_, ExtendUploadRequest{upload_, count, first_capability_}).offers;
     unused_placement_count_ = offers_.size();

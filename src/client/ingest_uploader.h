@@ -81,8 +81,9 @@ class SegmentUploader {
   std::mutex dequeue_mutex_;  // Places the segments in the order of their submission.
   std::mutex placement_mutex_;
   std::vector<PlacementOffer> offers_;
-  size_t used_offer_count_ = 0;    // This prefix of `offers_` has a full segment each.
-  size_t unused_placement_count_;  // Until the leader is asked for current placements.
+  size_t used_offer_count_ = 0;                        // This prefix of `offers_` has a full segment each.
+  size_t unused_placement_count_;                      // Until the leader is asked for current placements.
+  Clock::time_point offer_check_time_ = Clock::now();  // Of the last request that returned or confirmed `offers_`.
   size_t placed_segment_count_ = 0;
   std::unordered_map<std::string, WorkerShare> shares_;     // By address.
   std::map<uint32_t, uint64_t> copyset_bytes_;              // By copyset index.
