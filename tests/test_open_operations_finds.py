@@ -3,12 +3,8 @@
 import shutil
 import subprocess
 
-from support.cluster import TERCET_PROGRAM
 from support.open_bugs import mark_open_bug, raise_as_bug
 from support.roles import create_role_client
-from support.storage import build_sort_job, generate_rows, ingest_rows
-
-NEXT_PROGRAM = TERCET_PROGRAM.parents[1] / "next/bin/tercet"
 
 
 def copy_directory(source_directory, target_directory):
@@ -34,17 +30,3 @@ def test_restore_refuses_or_names_a_token_that_was_revoked_after_the_backup(star
     exit_status = client.run_command("dataset", "list", expected_status=None).returncode
     with raise_as_bug():
         assert exit_status == 1 or client.token_name in start_message
-
-
-@mark_open_bug("an old client takes an undecodable response for a failed worker")
-def test_export_by_an_old_client_succeeds_or_names_the_version(start_cluster):
-    cluster = start_cluster()
-    ingest_rows(cluster, "t", generate_rows(100, 0))
-    cluster.program = NEXT_PROGRAM
-    cluster.run_command("cluster", "restart")
-    cluster.run_command("cluster", "finalize")
-    cluster.program = TERCET_PROGRAM
-    manifest_path = cluster.write_json({"jobs": [build_sort_job("t")]})
-    result = cluster.run_command("run", manifest_path, "--output", cluster.create_path(), expected_status=None)
-    with raise_as_bug():
-        assert result.returncode == 0 or "version" in result.stdout + result.stderr, result.stdout

@@ -142,7 +142,15 @@ void read_part(RpcClient& client, const PartTask& task, const std::stop_token& s
                bool& is_fetching) {
   is_fetching = true;
   evaluate_failpoint("export.before_fetch");
-  PartSource source(client, task, stop_token);
+  PartSource source = [&] {
+    try {
+      return PartSource(client, task, stop_token);
+    } catch (const Error& error) {
+      // The response has a newer feature version than this program reads, as that of any other worker would.
+      if (error.get_code() == ErrorCode::kInvalidInput) is_fetching = false;
+      throw;
+    }
+  }();
   const ByteSource read_bytes = [&](MutableByteSpan output) {
     is_fetching = true;
     if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the export was cancelled");
