@@ -7,6 +7,7 @@ import signal
 import pyarrow.parquet as pq
 import pytest
 from support.cluster import read_process_state, wait_until
+from support.commands import ingest_values
 from support.data import build_table, generate_flows
 from support.exports import check_export, check_manifest, make_sort_job, read_files
 
@@ -111,3 +112,15 @@ def test_an_unsuccessful_job_names_the_export_that_it_left_in_place(cluster, tmp
     job_id = cluster.run_batch([JOB], tmp_path)["jobs"][0]["job_id"]
     manifest_path = cluster.write_json({"jobs": [JOB | {"rounds": 1}]})
     assert job_id in cluster.run_command("run", manifest_path, "--output", tmp_path, expected_status=3).stderr
+
+
+def test_a_replayed_failure_calls_no_later_export_earlier(cluster, tmp_path):
+    ingest_values(cluster, "late", range(10))
+    job = {"name": "sorted", "kind": "sort", "dataset": "late", "key": ["value"], "min_record_count": 20}
+    arguments = ["run", cluster.write_json({"jobs": [job]}), "--run-id", "failed", "--output", tmp_path]
+    assert cluster.run_json(*arguments, expected_status=None)["jobs"][0]["state"] == "failed"
+    ingest_values(cluster, "late", range(10, 20))
+    rerun = cluster.run_json("batch", "rerun", "failed", "--current-data", "--output", tmp_path)
+    message = cluster.run_command(*arguments, expected_status=None).stderr
+    assert rerun["jobs"][0]["job_id"] in message
+    assert "earlier export" not in message

@@ -42,26 +42,6 @@ def test_the_percentiles_command_has_a_flag_for_sum_per(cluster):
         assert "--sum-per" in text
 
 
-@mark_open_bug("the export in a failed job's directory is always called earlier")
-def test_a_replayed_failure_calls_no_later_export_earlier(cluster, tmp_path):
-    ingest_values(cluster, "late", range(10))
-    job = {"name": "sorted", "kind": "sort", "dataset": "late", "key": ["value"]}
-    arguments = [
-        "run",
-        cluster.write_json({"jobs": [job | {"min_record_count": 20}]}),
-        "--run-id",
-        "failed",
-        "--output",
-        tmp_path,
-    ]
-    assert cluster.run_json(*arguments, expected_status=None)["jobs"][0]["state"] == "failed"
-    ingest_values(cluster, "late", range(10, 20))
-    cluster.run_command("batch", "rerun", "failed", "--current-data", "--output", tmp_path)
-    result = try_command(cluster, *arguments)
-    with raise_as_bug():
-        assert "earlier export" not in result.stdout + result.stderr
-
-
 @mark_open_bug("only a leader verifies role tokens")
 def test_a_role_token_reads_the_metrics_while_no_leader_serves(start_cluster):
     cluster = start_cluster(2, coordinator_count=3)

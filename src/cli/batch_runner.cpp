@@ -249,7 +249,7 @@ void finish_batch(CommandContext& context, Json& batch, const ExportOptions& out
   for (const std::string& warning : list_batch_warnings(batch, format_output_options(output))) print_warning(warning);
   for (const auto& [name, job_id] : problems.stale_job_ids) {
     print_warning(
-        format_text("{} still holds the earlier export of job {}", (output.output_directory / name).string(), job_id));
+        format_text("{} holds the export of another job, {}", (output.output_directory / name).string(), job_id));
   }
   const std::vector<std::string> output_errors = list_output_errors(batch, problems, output);
   if (!problems.lock_errors.empty()) {
