@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from support.dry_run import preview_input, read_error
+from support.open_bugs import mark_open_bug, raise_as_bug
 
 GOFLOW_ROW = {"time_received_ns": 1767600000 * 10**9, "src_addr": "10.0.0.1", "dst_addr": "10.0.0.2", "bytes": 100}
 SILK_ROW = {"sIP": "10.0.0.1", "dIP": "10.0.0.2", "protocol": 6, "packets": 1, "bytes": 40}
@@ -39,6 +40,17 @@ def test_a_binary_exporter_address_is_its_number(write_table, value_type):
     for values in [[address] for address in addresses] + [addresses[:5]]:
         path = write_table(GOFLOW_ROW, "sampler_address", values, value_type)
         assert read_column("exporter_id", path) == [int.from_bytes(value) for value in values]
+
+
+@mark_open_bug("no field states the address family of an exporter")
+def test_a_zero_padded_ipv4_exporter_address_is_its_number(write_table):
+    """ClickHouse pads goflow's 4 bytes in a FixedString(16) column."""
+    address = ipaddress.ip_address("10.0.0.9")
+    row = {"TimeReceived": 1767600000, "SrcAddr": "10.0.0.1", "DstAddr": "10.0.0.2", "Bytes": 100, "EType": 0x800}
+    path = write_table(row, "SamplerAddress", [address.packed.ljust(16, b"\0")], pa.binary(16))
+    exporter_ids = read_column("exporter_id", path)
+    with raise_as_bug():
+        assert exporter_ids == [int(address)]
 
 
 @pytest.mark.parametrize(
