@@ -61,3 +61,13 @@ def test_a_refused_dataset_fits_the_cap_that_the_refusal_names(start_cluster):
     assert len(cluster.run_json("dataset", "list")["datasets"]) == ingest_count
     restart_with_cap(cluster, parse_required_cap(message))
     cluster.run_command(*arguments)
+
+
+def test_a_catalog_beyond_a_lowered_cap_refuses_a_column_and_can_be_dropped(start_cluster):
+    cluster = start_cluster(options=["--coordinator-memory", "36MiB"])
+    ingest_until_refused(cluster, itertools.repeat("counters"), 1)
+    restart_with_cap(cluster, "32MiB")
+    arguments = ["dataset", "add-column", "counters", "added", "--type", "u64", "--default", "0"]
+    assert "catalog" in cluster.run_command(*arguments, expected_status=1).stderr
+    cluster.run_command("dataset", "drop", "counters")
+    assert count_leader_starts(cluster) == 2
