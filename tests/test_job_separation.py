@@ -1,8 +1,10 @@
 """A job that cannot run fails no other job of its plan or scan."""
 
+import re
+
 import numpy as np
 import pytest
-from support.commands import try_jobs, write_text
+from support.commands import read_log, try_jobs, write_text
 from support.data import build_table
 from support.failpoint_gate import FailpointGate
 from support.storage import list_segment_files
@@ -50,6 +52,29 @@ def test_a_lost_table_aborts_only_the_jobs_that_use_it(start_cluster, job, recor
     manifest_path = cluster.write_json({"stall_timeout_seconds": 5, "jobs": jobs})
     report = cluster.run_json("run", manifest_path, "--output", directory, expected_status=None)
     check_only_table_user_is_aborted(cluster, jobs, report, directory)
+
+
+def test_jobs_with_the_same_stored_tables_stay_in_one_plan(start_cluster):
+    cluster = start_with_lost_table(start_cluster, 1000, options=["--coordinator-memory", "128MiB"])
+    cluster.run_command("table", "put", "new_site", write_text(cluster, "key,label\n2,paris\n"))
+    fields_by_group = {
+        "lost_filter": {"where": "site(value) = 'paris'"},
+        "lost_key": {"key": ["site(value)"]},
+        "kept_filter": {"where": "new_site(value) = 'paris'"},
+        "kept_key": {"key": ["new_site(value)"]},
+        "plain": {},
+    }
+    job = {"dataset": "t", "kind": "distinct", "key": ["value"]}
+    jobs = [
+        job | fields | {"name": f"{group}{index}", "seed": index}
+        for index in range(20)
+        for group, fields in fields_by_group.items()
+    ]
+    for name, report in try_jobs(cluster, jobs, stall_timeout_seconds=5).items():
+        assert report["state"] == ("aborted" if name.startswith("lost") else "succeeded"), report
+    job_counts = [int(count) for count in re.findall(r"plans_revised \S+ job_count=(\d+)", read_log(cluster))]
+    assert job_counts
+    assert min(job_counts) > 1, job_counts
 
 
 def test_a_new_leader_keeps_separated_jobs_apart(start_cluster):

@@ -38,6 +38,23 @@ TableReferences select_named_tables(const Manifest& manifest, TableReferences ta
   return named_tables;
 }
 
+std::vector<std::string> list_stored_table_names(const JobSpec& job) {
+  const std::string fields = format_json(job.fields);
+  const auto has_lookup_term = [&](const std::string& name) {
+    // The fields start with a brace, so a name has a preceding character.
+    for (size_t offset = 0; (offset = fields.find(name + '(', offset + 1)) != std::string::npos;) {
+      if (std::isalnum(static_cast<unsigned char>(fields[offset - 1])) == 0 && fields[offset - 1] != '_') return true;
+    }
+    return false;
+  };
+  std::vector<std::string> names;
+  for (const auto& [name, table] : job.tables) {
+    if (table->prefixes.stored_table && (job.where.contains("@'" + name + ' ') || has_lookup_term(name)))
+      names.push_back(name);
+  }
+  return names;
+}
+
 Manifest resolve_manifest(Manifest manifest, const DatasetProfiles& datasets, int64_t now_unix_ms,
                           const TableReferences& stored_tables) {
   PrefixTables tables;

@@ -177,11 +177,10 @@ void BatchRun::revise_plans() {
   }
   const ClusterProfile latest_cluster = table_->get_cluster_profile(submission.revisions.size());
   const std::optional<ClusterProfile> lower_cluster = try_lower_memory_cap(services_, latest_cluster);
-  // Each job that needs its own plan has its own revision. The others share one, which has no key.
-  std::map<std::optional<JobIndex>, std::pair<PlanRevision, SortReuses>> revisions;
+  std::map<std::string, std::pair<PlanRevision, SortReuses>> revisions;  // By separation_key.
   for (JobEntry& job : table_->list_jobs()) {
     if (!needs_revision(job) && !(lower_cluster && job.rounds.empty() && job.can_be_revised())) continue;
-    auto& [revision, sort_reuses] = revisions[job.needs_own_plan ? std::optional(job.spec.index) : std::nullopt];
+    auto& [revision, sort_reuses] = revisions[job.separation_key];
     DiscardedWork& work = revision.jobs[job.spec.index] = job.measure_discarded_work(services_.scheduler);
     if (!job.reuse) continue;
     SortReuse& reuse = sort_reuses[job.spec.index] = *job.reuse;

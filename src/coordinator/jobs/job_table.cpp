@@ -93,7 +93,8 @@ void JobTable::apply_revision(uint32_t revision) {
     if (job == nullptr) continue;
     job->lifecycle = JobLifecycle(job->spec);
     job->revision = revision;
-    job->needs_revision = job->has_lost_summary = job->needs_own_plan = false;
+    job->needs_revision = job->has_lost_summary = false;
+    job->separation_key.clear();
     if (reuses.contains(index)) job->reuse = reuses.at(index);
     job->lost_days.clear();
     if (!submission_.repair) job->discarded_work = discarded_work;

@@ -21,7 +21,7 @@ struct JobEntry {
   std::optional<SortReuse> reuse;      // Of an incremental sort, as of `revision`.
   std::vector<ExportedDay> lost_days;  // Kept days of `reuse` that lack files, so that it needs a revision.
   bool has_lost_summary = false;       // Another cause of a revision.
-  bool needs_own_plan = false;         // Another: it shared a stage that failed, so its revision has no other job.
+  std::string separation_key;          // Set if a shared stage failed. Only jobs with equal keys share a revision.
   DiscardedWork discarded_work;
   JobEstimate estimate;
   std::vector<std::shared_ptr<BudgetRound>> rounds;

@@ -9,6 +9,7 @@
 #include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/summaries/plan_reuse_context.h"
 #include "jobs/reuse/day_counts.h"
+#include "planning/manifest_resolution.h"
 #include "planning/time_pruning.h"
 #include "record/value.h"
 
@@ -33,10 +34,14 @@ bool may_have_read_input(const StageMeasurement& checkpoint) {
   return has_traffic(checkpoint, &JobMeasurement::transferred_bytes) || !checkpoint.unmeasured_attempts.empty();
 }
 
-// Any other abort is caused by the cluster, and would recur for each job alone.
-bool may_be_caused_by_one_job(const StageFailure& failure) {
-  return !failure.is_abort || failure.message.contains(kUnreadableTableMessage);
+// These two return a JobEntry::separation_key. The first sorts the jobs without a stored table before the others.
+std::string get_table_set_key(const JobSpec& job) {
+  std::string key = "tables";
+  for (const std::string& name : list_stored_table_names(job)) key += ' ' + name;
+  return key;
 }
+
+std::string get_single_job_key(const JobSpec& job) { return format_text("job {:010}", job.index); }
 
 // Each release numbers a batch's plans from 0, and a revision belongs to one release.
 std::string get_plan_name(uint32_t plan_index, uint32_t revision) {
@@ -108,7 +113,8 @@ void PlanRun::run_plan() {
   for (const JobIndex index : plan_.jobs) {
     update_job(index, [&](JobEntry& job) {
       if (submission_.repair && job.parts) finish_repair(job);
-      if (job.lifecycle.get_state() == JobState::kRunning && !(has_failed && try_separate_job(job)))
+      if (job.lifecycle.get_state() == JobState::kRunning &&
+          !(has_failed && try_separate_job(job, get_single_job_key(job.spec))))
         job.lifecycle.end_with_error(kind, error.what());
     });
   }
@@ -132,12 +138,19 @@ bool PlanRun::needs_revision(const StageStatus& status) const {
          try_lower_memory_cap(services_, cluster_);
 }
 
-bool PlanRun::try_separate_job(JobEntry& job) {
+bool PlanRun::try_separate_job(JobEntry& job, std::string key) {
   if (plan_.jobs.size() == 1 || submission_.repair || !job.can_be_revised() ||
       job.measure_discarded_work(scheduler_).shuffle_count + job.estimate.planned_rounds > job.spec.round_budget)
     return false;
-  job.needs_revision = job.needs_own_plan = true;
+  job.needs_revision = true;
+  job.separation_key = std::move(key);
   return true;
+}
+
+bool PlanRun::has_several_table_sets() const {
+  const std::vector<JobSpec>& jobs = table_->get_manifest().jobs;
+  const std::string first_key = get_table_set_key(jobs[plan_.jobs[0]]);
+  return std::ranges::any_of(plan_.jobs, [&](JobIndex index) { return get_table_set_key(jobs[index]) != first_key; });
 }
 
 bool PlanRun::have_all_jobs_ended() {
@@ -185,6 +198,9 @@ void PlanRun::check_stages() {
     const std::optional<StageFailure>& failure = stage->get_status().failure;
     const bool is_outdated = needs_revision(stage->get_status());
     if (!failure && !is_outdated) continue;
+    // Any other abort is caused by the cluster or by a table of all the plan's jobs, and would recur for each job.
+    const bool separates_by_tables =
+        failure && failure->message.contains(kUnreadableTableMessage) && has_several_table_sets();
     for (const JobIndex index : stage->get_jobs()) {
       JobEntry* job = find_active_job(index);
       if (job == nullptr) continue;
@@ -193,7 +209,9 @@ void PlanRun::check_stages() {
         continue;
       }
       if (!failure || (!submission_.repair && job->try_replace_lost_summary(failure->message))) continue;
-      if (may_be_caused_by_one_job(*failure) && try_separate_job(*job)) continue;
+      if ((separates_by_tables || !failure->is_abort) &&
+          try_separate_job(*job, separates_by_tables ? get_table_set_key(job->spec) : get_single_job_key(job->spec)))
+        continue;
       job->lifecycle.end_with_error(failure->is_abort ? OutcomeKind::kAborted : OutcomeKind::kFailed, failure->message);
     }
   }

@@ -67,8 +67,11 @@ class PlanRun final : public PlanContext {
   JobEntry* find_active_job(JobIndex index);
   // Returns whether `status` shows a failure, and a worker's memory cap is lower than the plan assumes.
   bool needs_revision(const StageStatus& status) const;
-  // For a failure that any of the plan's jobs may have caused. Returns whether the job will run again, alone.
-  bool try_separate_job(JobEntry& job);
+  // For a failure that any of the plan's jobs may have caused. Returns whether the job will run again, with only
+  // the jobs that have the same `key`.
+  bool try_separate_job(JobEntry& job, std::string key);
+  // Returns whether the plan's jobs differ in the stored tables that they use.
+  bool has_several_table_sets() const;
   void check_budgets(const RoundSpec& round);
   std::optional<uint32_t> count_spare_rounds(const RoundSpec& round, StageId id);
   void track_stage(const RoundSpec& round, const StageDefinition& definition);
