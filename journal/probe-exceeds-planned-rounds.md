@@ -7,6 +7,7 @@
 **Cause.** Only the sample shows whether a probe is needed.
 
 **Fix.** The probe raises the job's planned rounds, from which the scheduler derives the spare ones. Planning three rounds for every sort that might need one would have cost large sorts their spare round.
-`tercet plan` therefore still shows two.
 
-**Test.** `round_budget: a_sort_with_a_probe_uses_at_most_its_planned_rounds`.
+**Still open** (JO3, found by the jobs tester, a model): `tercet plan` shows two rounds, so they are no upper bound. The job's budget holds.
+
+**Test.** `round_budget: a_sort_with_a_probe_uses_at_most_its_planned_rounds`. Expected failure: `open_jobs: the_plan_of_a_sort_includes_its_probe`.

@@ -1,8 +1,13 @@
-"""Open bugs of jobs whose result a net compaction changes."""
+"""Open bugs of jobs and their plans."""
 
-from support.commands import try_job
+import numpy as np
+import pyarrow as pa
+import pytest
+from support.commands import read_log, try_job, try_jobs
+from support.disks import limit_free_space, mount_small_disks
 from support.links import ingest_links
 from support.open_bugs import mark_open_bug, raise_as_bug
+from test_statistics_disk_space import build_jobs, run_beside_other_summaries, run_unselective_jobs, start_with_records
 
 
 @mark_open_bug("`compact --net` drops the devices whose links are all down")
@@ -12,3 +17,46 @@ def test_a_net_compaction_keeps_the_isolated_devices(cluster):
     report = try_job(cluster, {"kind": "components", "dataset": "links"})
     with raise_as_bug():
         assert report["state"] == "failed" or report["result"]["isolated_device_count"] == 2
+
+
+@mark_open_bug("no round counts the records that these jobs select before their full shuffle")
+@pytest.mark.parametrize(
+    "job",
+    [
+        {"kind": "components", "columns": ["flow", "bytes"]},
+        {"kind": "heavy_hitters", "key": ["flow"], "phi": 0.01, "rounds": 1},
+    ],
+    ids=lambda job: job["kind"],
+)
+def test_filtered_full_shuffles_take_turns(start_cluster, job):
+    cluster = start_with_records(start_cluster, "64MiB")
+    jobs, reports = run_unselective_jobs(cluster, job)
+    with raise_as_bug():
+        assert {report["error"] for report in reports.values()} == {None}
+    assert try_jobs(cluster, jobs[-1:])["job23"]["result"] == reports["job23"]["result"]
+
+
+@mark_open_bug("the limit on new summaries applies to each plan separately", is_strict=False)
+def test_the_summaries_of_several_plans_fit_the_disks(start_cluster):
+    cluster = start_with_records(start_cluster, "64MiB")
+    jobs = [job | {"priority": index % 8} for index, job in enumerate(build_jobs("distinct", 60))]
+    with raise_as_bug():
+        assert run_beside_other_summaries(cluster, jobs)
+        assert "No space left" not in read_log(cluster)
+
+
+@mark_open_bug("only a sort's sample shows whether it needs a size probe")
+def test_the_plan_of_a_sort_includes_its_probe(start_cluster):
+    cluster = start_cluster(memory="128MiB")
+    mount_small_disks(cluster, cluster.list_process_ids("worker"), "96m")
+    random, row_count = np.random.default_rng(1), 500_000
+    columns = {f"run_{index}": np.repeat(random.integers(0, 2**63, 10), row_count // 10) for index in range(12)}
+    columns["key"] = np.repeat(random.integers(0, 2**24, row_count // 64 + 1), 64)[:row_count]
+    cluster.ingest_files("t", [cluster.write_table(pa.table(columns))])
+    cluster.wait_until_healthy()
+    limit_free_space(cluster, 12_000_000)
+    jobs = [{"name": "sorted", "kind": "sort", "dataset": "t", "key": ["key"]}]
+    (plan,) = cluster.run_json("plan", cluster.write_json({"jobs": jobs}))["jobs"]
+    (report,) = cluster.run_batch(jobs)["jobs"]
+    with raise_as_bug():
+        assert report["rounds"]["used"] <= plan["rounds"]["planned"]

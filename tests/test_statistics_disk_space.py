@@ -1,7 +1,9 @@
 """Statistics and other jobs that could share a plan also share the workers' free disk space."""
 
+import re
+
 import pytest
-from support.commands import try_jobs
+from support.commands import read_log, try_job, try_jobs
 from support.daily_log import DailyLog
 from support.disks import mount_small_disks
 
@@ -51,18 +53,53 @@ def test_an_incremental_round_is_a_full_shuffle_only_if_it_sends_many_keys(start
         assert details["is_full_shuffle"] == (details["bytes_sent"] > 8 * RECORD_COUNT) == is_first_night, details
 
 
+def run_unselective_jobs(cluster, job):
+    jobs = [job | {"name": f"job{index}", "dataset": "t", "where": f"bytes != {41 + index}"} for index in range(24)]
+    return jobs, try_jobs(cluster, jobs, stall_timeout_seconds=20)
+
+
+def test_filtered_percentiles_take_turns(start_cluster):
+    cluster = start_with_records(start_cluster, "64MiB")
+    jobs, reports = run_unselective_jobs(
+        cluster, {"kind": "percentiles", "column": "flow", "percentiles": [50], "rounds": 2}
+    )
+    assert {report["error"] for report in reports.values()} == {None}
+    for job in jobs:
+        assert try_jobs(cluster, [job | {"rounds": 3}])[job["name"]]["result"] == reports[job["name"]]["result"]
+
+
 @pytest.mark.parametrize(
     "job",
     [
-        {"kind": "components", "columns": ["flow", "bytes"]},
         {"kind": "percentiles", "column": "flow", "percentiles": [50], "rounds": 2},
+        {"kind": "distinct", "key": ["flow"]},
+        {"kind": "f2", "key": ["flow"]},
         {"kind": "heavy_hitters", "key": ["flow"], "phi": 0.01, "rounds": 1},
+        {"kind": "components", "columns": ["flow", "bytes"]},
     ],
     ids=lambda job: job["kind"],
 )
-def test_filtered_full_shuffles_take_turns(start_cluster, job):
-    cluster = start_with_records(start_cluster, "64MiB")
-    jobs = [job | {"name": f"job{index}", "dataset": "t", "where": f"bytes != {41 + index}"} for index in range(24)]
-    reports = try_jobs(cluster, jobs, stall_timeout_seconds=20)
+def test_selective_jobs_share_their_scans(start_cluster, job):
+    cluster = start_with_records(start_cluster, "256MiB")
+    jobs = [job | {"name": f"job{index}", "dataset": "t", "where": f"port = {1000 + index}"} for index in range(60)]
+    reports = try_jobs(cluster, jobs)
     assert {report["error"] for report in reports.values()} == {None}
-    assert try_jobs(cluster, jobs[-1:])["job23"]["result"] == reports["job23"]["result"]
+    rounds = set(re.findall(r"round_closed plan=(\S+) stage=(\d+)", read_log(cluster)))
+    assert len({plan for plan, _ in rounds}) == (2 if job["kind"] == "components" else 1)  # As with large disks.
+    assert len(rounds) <= 6, rounds
+
+
+def run_beside_other_summaries(cluster, jobs):
+    """Run `jobs` incrementally, and return whether the summaries of another dataset are still used."""
+    DailyLog(cluster, "other").ingest_days([0, 1], 20_000)
+    other_job = {"kind": "totals", "dataset": "other", "sum": ["bytes"], "incremental": True}
+    try_job(cluster, other_job)
+    reports = try_jobs(cluster, jobs, incremental=True, stall_timeout_seconds=20)
+    assert {report["error"] for report in reports.values()} == {None}
+    return try_job(cluster, other_job)["reuse"]["reused_record_count"] == 20_000
+
+
+def test_a_large_batch_keeps_the_summaries_of_another_dataset(start_cluster):
+    cluster = start_with_records(start_cluster, "64MiB")
+    assert run_beside_other_summaries(cluster, build_jobs("distinct", 60))
+    assert "No space left" not in read_log(cluster)

@@ -21,36 +21,6 @@ JobSpec resolve_job(JobSpec job, const DatasetProfile& dataset, TimePruner& prun
   return job;
 }
 
-// Plans jobs of one family and dataset. If a plan's shuffles would not fit the disks together, it divides the jobs
-// among plans that take turns.
-PlanningResult plan_in_turns(std::span<const JobSpec> jobs, const DatasetProfile& dataset,
-                             const ClusterProfile& cluster) {
-  constexpr double kMaxPlanDiskShare = 0.45;
-  const double max_bytes = kMaxPlanDiskShare * get_shuffle_space_bytes(cluster);
-  const JobFamily& family = get_family(jobs[0]);
-  PlanningResult whole = family.plan_jobs(jobs, dataset, cluster);
-  std::map<JobIndex, double> disk_bytes;  // Of the jobs of the plans that do not limit their own shuffles.
-  bool fits = true;
-  for (const Plan& plan : whole.plans) {
-    if (plan.scratch_bytes > 0 || plan.jobs.size() == 1) continue;
-    double size = 0;
-    for (const JobIndex index : plan.jobs) size += disk_bytes[index] = whole.estimates.at(index).disk_bytes;
-    fits &= size <= max_bytes;
-  }
-  if (fits) return whole;
-  PlanningResult result;
-  while (!jobs.empty()) {
-    size_t count = 1;
-    double size = disk_bytes[jobs[0].index];
-    while (count < jobs.size() && (size += disk_bytes[jobs[count].index]) <= max_bytes) ++count;
-    PlanningResult turn = family.plan_jobs(jobs.first(count), dataset, cluster);
-    result.estimates.merge(turn.estimates);
-    result.plans.append_range(turn.plans | std::views::as_rvalue);
-    jobs = jobs.subspan(count);
-  }
-  return result;
-}
-
 // Plans jobs of one family and dataset, refuses those that do not fit the disks, and subtracts the output of the others
 // from the free space of `cluster`.
 PlanningResult plan_within_free_space(std::vector<JobSpec> jobs, const DatasetProfile& dataset,
@@ -60,7 +30,7 @@ PlanningResult plan_within_free_space(std::vector<JobSpec> jobs, const DatasetPr
   PlanningResult refusals;
   while (!jobs.empty()) {
     cluster = initial_cluster;
-    PlanningResult result = plan_in_turns(jobs, dataset, cluster);
+    PlanningResult result = family.plan_jobs(jobs, dataset, cluster);
     for (const JobSpec& job : jobs) {
       JobEstimate& estimate = result.estimates.at(job.index);
       if (!estimate.invalid_reason.empty() || !estimate.refusal_reason.empty()) continue;

@@ -24,10 +24,45 @@ OrderExecution::OrderExecution(const OrderPlan& plan, PlanContext& context)
 void OrderExecution::run_rounds() {
   if (plan_.has_divided_job) return run_divided_job();
   choose_layouts(plan_.series | std::views::transform(&PlannedSeries::is_sampled) | std::ranges::to<std::vector>());
+  const std::vector<size_t> group_sizes = divide_series();
+  if (group_sizes.size() == 1) {
+    scan_records();
+    return;
+  }
+  OrderPlan group_plan = plan_;
+  for (size_t first_index = 0; const size_t size : group_sizes) {
+    group_plan.series.assign_range(std::span(plan_.series).subspan(first_index, size));
+    OrderExecution group(group_plan, context_);
+    group.states_.assign_range(std::span(states_).subspan(first_index, size));
+    if (const std::optional<StageId> scan = group.scan_records()) context_.release_stage(*scan);
+    first_index += size;
+  }
+}
+
+std::vector<size_t> OrderExecution::divide_series() const {
+  // Of the free disk space, for the spooled values. The reducers' spills can take as much again.
+  constexpr double kMaxSpooledDiskShare = 0.22;
+  const double max_bytes = kMaxSpooledDiskShare * get_shuffle_space_bytes(plan_.cluster);
+  std::vector<size_t> group_sizes = {0};
+  double group_bytes = 0;
+  for (const auto& [series, state] : std::views::zip(plan_.series, states_)) {
+    const bool is_spooled = series.is_sampled() && !state.layout.is_spooled.empty();
+    const double size = is_spooled ? state.spooled_share * plan_.record_count * series.get_row_bytes() : 0;
+    if (size > 0 && group_bytes > 0 && group_bytes + size > max_bytes) {
+      group_sizes.push_back(0);
+      group_bytes = 0;
+    }
+    ++group_sizes.back();
+    group_bytes += size;
+  }
+  return group_sizes;
+}
+
+std::optional<StageId> OrderExecution::scan_records() {
   const auto layouts = states_ | std::views::transform(&SeriesState::layout) | std::ranges::to<std::vector>();
   const std::optional<StageId> scan = define_scan(layouts, std::nullopt);
-  if (!scan) return;
-  if (count_buckets(std::vector(states_.size(), *scan))) gather_buckets(*scan);
+  if (scan && count_buckets(std::vector(states_.size(), *scan))) gather_buckets(*scan);
+  return scan;
 }
 
 void OrderExecution::run_divided_job() {

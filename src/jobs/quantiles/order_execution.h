@@ -29,6 +29,10 @@ class OrderExecution {
   };
 
   void run_divided_job();
+  // Returns the sizes of groups of consecutive series whose spooled values, by the sample, fit the disks together.
+  std::vector<size_t> divide_series() const;
+  // Runs the rounds after the sample. Returns their first scan, or nullopt if no series is scanned.
+  std::optional<StageId> scan_records();
   // It depends on the layouts, so they must not change between a scan and its rounds.
   uint32_t get_first_partition(size_t series_index) const;
   // Both return nullopt if every layout is empty.

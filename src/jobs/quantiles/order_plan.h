@@ -29,6 +29,11 @@ struct PlannedSeries {
   std::shared_ptr<const JobSpec> incremental_job;  // Set if the series is kept. Its jobs then have equal fields.
 
   bool is_sampled() const { return method >= OrderMethod::kRoute; }
+  double get_row_bytes() const {
+    double bit_count = 2;
+    for (const auto [minimum, maximum] : bounds) bit_count += std::bit_width(maximum - minimum);
+    return bit_count / 8;
+  }
 };
 
 inline constexpr size_t kMinBufferRowCount = 8;

@@ -132,7 +132,7 @@ class OrderPlanner {
                                series.bounds.begin(), series.bounds.end() - 1,
                                [](WordBounds bounds) { return bounds.minimum == bounds.maximum; });
     // With two workers, any load is within twice the mean.
-    const bool fits_one_worker = record_count * get_row_bytes(series) <= cluster_.memory_cap_bytes;
+    const bool fits_one_worker = record_count * series.get_row_bytes() <= cluster_.memory_cap_bytes;
     if (!parsed.values.empty()) {
       series.layout = build_rank_layout({&parsed, 1});
     } else if (is_narrow) {
@@ -272,12 +272,6 @@ class OrderPlanner {
     result_.plans.push_back({{job.index}, run_plan});
   }
 
-  static double get_row_bytes(const PlannedSeries& series) {
-    double bit_count = 2;
-    for (const auto [minimum, maximum] : series.bounds) bit_count += std::bit_width(maximum - minimum);
-    return bit_count / 8;
-  }
-
   // Balances the cost of sorting the sample against that of spooling the brackets, which shrink with its square root.
   uint64_t get_sample_size(const PlannedSeries& series) const {
     return std::min({dataset_.record_count / kSampleInterval + 1,
@@ -377,7 +371,7 @@ class OrderPlanner {
   void estimate_job(const PlannedSeries& series, JobEstimate& estimate) const {
     const MethodDescription& method = kMethods[static_cast<size_t>(series.method)];
     const auto record_count = static_cast<double>(dataset_.record_count);
-    const double column_bytes = record_count * get_row_bytes(series);
+    const double column_bytes = record_count * series.get_row_bytes();
     const double bucket_count = series.layout.is_spooled.size() + get_bucket_weight(series);
     const double counter_bytes = static_cast<double>(cluster_.worker_count) * bucket_count * sizeof(BucketCount);
     double spooled_bytes = series.method == kCounters ? 0 : column_bytes;
@@ -407,7 +401,7 @@ class OrderPlanner {
                                      get_report_memory_bytes(get_match_bytes(series.percentiles.size(), word_count)));
     }
     estimate.sample_bytes =
-        series.is_sampled() ? static_cast<uint64_t>(get_sample_size(series) * get_row_bytes(series)) : 0;
+        series.is_sampled() ? static_cast<uint64_t>(get_sample_size(series) * series.get_row_bytes()) : 0;
     estimate.network_bytes = estimate.sample_bytes + counter_bytes + gathered_bytes;
     estimate.disk_bytes = spooled_bytes + gathered_bytes;
     estimate.temporary_bytes = spooled_bytes;

@@ -18,12 +18,6 @@ constexpr size_t kMaxOpenRoundCount = 2;
 constexpr double kMaxShuffleDiskShare = 0.22;
 constexpr double kMaxIncrementalDiskShare = 0.11;
 
-double sum_expected_bytes(const auto& entries) {
-  double size = 0;
-  for (const auto& entry : entries) size += entry.expected_bytes;
-  return size;
-}
-
 class BatchRunner {
  public:
   BatchRunner(PlanContext& context, const Resources& resources) : context_(context), resources_(resources) {
@@ -72,6 +66,20 @@ class BatchRunner {
     while (!open_rounds_.empty()) finish_oldest_round();
   }
 
+  // Omits the full shuffles of filtered jobs whose selected records no round has counted, since those may be few.
+  double sum_expected_bytes(std::span<const Step> steps) const {
+    double size = 0;
+    for (const Step& step : steps) {
+      const JobSpec& job = step.query->job;
+      if (!step.is_full_shuffle || !job.has_filter() || !jobs_.at(job.index).is_first_step) size += step.expected_bytes;
+    }
+    return size;
+  }
+
+  double sum_open_round_bytes() const {
+    return std::ranges::fold_left(open_rounds_ | std::views::transform(&OpenRound::expected_bytes), 0.0, std::plus());
+  }
+
   // Starts several rounds if the steps do not fit the disks together. Their sizes are known only after their slices.
   void start_round(const std::span<const Step> whole_steps, bool is_repetition) {
     OpenRound round;
@@ -94,7 +102,7 @@ class BatchRunner {
     }
     std::vector<PackedScan> scans = pack_scans(steps, resources_);
     while (open_rounds_.size() == kMaxOpenRoundCount ||
-           (!open_rounds_.empty() && sum_expected_bytes(open_rounds_) + round.expected_bytes > max_bytes))
+           (!open_rounds_.empty() && sum_open_round_bytes() + round.expected_bytes > max_bytes))
       finish_oldest_round();
     std::vector<StageId> scan_ids;
     for (PackedScan& scan : scans) {
