@@ -36,7 +36,9 @@ void JobEntry::charge_retries() {
   std::string_view last_failure;
   for (const auto& round : rounds) {
     for (const RoundStage& stage : round->stages) {
-      if (!stage.get_status().stall_reason.empty()) last_failure = stage.get_status().stall_reason;
+      const StageStatus& status = stage.get_status();
+      const std::string& cause = status.stall_reason.empty() ? status.last_blockage_cause : status.stall_reason;
+      if (!cause.empty()) last_failure = cause;
     }
   }
   lifecycle.charge_retries(repeated_shuffle_count, last_failure);

@@ -116,6 +116,7 @@ struct StageStatus {
   double progress = 0;  // From 0 to 1.
   uint64_t retry_count = 0;
   std::string stall_reason;           // What keeps the stage or its inputs from advancing; empty while they do.
+  std::string last_blockage_cause;    // Of the stage itself, even if it has advanced since.
   uint64_t permit_request_count = 0;  // Of the requests that found no permit.
 };
 

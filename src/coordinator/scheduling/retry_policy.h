@@ -27,6 +27,7 @@ class RetryPolicy {
   // Returns the free space without which another attempt would only fill a disk again, or 0.
   uint64_t get_min_free_disk_bytes(TimePoint now) const;
   bool has_been_blocked() const { return !last_cause_.empty(); }
+  const std::string& get_last_cause() const { return last_cause_; }
   // Returns an empty string if the stage has advanced since its last blockage.
   std::string get_blockage_cause() const { return blocked_time_ ? last_cause_ : ""; }
   std::optional<TimePoint> get_last_blockage_time() const {

@@ -140,6 +140,7 @@ bool SchedulerCore::has_irreplaceable_attempts(WorkerId worker) const {
 StageStatus SchedulerCore::get_stage_status(const Stage& stage) const {
   StageStatus status = stage.get_status();
   if (!stage.is_active()) return status;
+  status.last_blockage_cause = stage.get_retry_policy().get_last_cause();
   status.stall_reason = stage.get_retry_policy().get_blockage_cause();
   for (const Stage* input : stage.get_inputs()) {
     if (status.stall_reason.empty() && input->is_active()) {
