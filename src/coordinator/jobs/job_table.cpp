@@ -36,7 +36,9 @@ void JobEntry::charge_retries() {
   std::string_view last_failure;
   for (const auto& round : rounds) {
     for (const RoundStage& stage : round->stages) {
-      if (!stage.get_status().stall_reason.empty()) last_failure = stage.get_status().stall_reason;
+      const StageStatus& status = stage.get_status();
+      const std::string& cause = status.stall_reason.empty() ? status.last_blockage_cause : status.stall_reason;
+      if (!cause.empty()) last_failure = cause;
     }
   }
   lifecycle.charge_retries(repeated_shuffle_count, last_failure);
@@ -93,7 +95,8 @@ void JobTable::apply_revision(uint32_t revision) {
     if (job == nullptr) continue;
     job->lifecycle = JobLifecycle(job->spec);
     job->revision = revision;
-    job->needs_revision = job->has_lost_summary = job->needs_own_plan = false;
+    job->needs_revision = job->has_lost_summary = false;
+    job->separation_key.clear();
     if (reuses.contains(index)) job->reuse = reuses.at(index);
     job->lost_days.clear();
     if (!submission_.repair) job->discarded_work = discarded_work;
