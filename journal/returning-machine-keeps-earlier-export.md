@@ -1,19 +1,24 @@
-# A machine that missed a publication keeps its earlier export (N29)
+# A machine that missed a publication keeps its earlier export (N29, open)
 
-**Found** in the docs. The machine's directory showed the previous files and manifest until `batch repair`. The client's manifest was right.
+**Found** in the docs. The machine's directory shows the previous files and manifest until `batch repair`. The client's manifest is right.
 
-**Cause.** Only a client knew an export's path, and only while its command ran.
+**Cause.** Only a client knows an export's path, and only while its command runs. A command's [final check](machine-lost-after-its-check.md)
+also updates a machine that has returned by then.
 
-**Fix.** After the commit, the client tells the leader the path, the `generation` and the machines whose exporters are absent. Each exporter asks the leader at
-its start and every 2 s, which also covers a pause and a partition. It removes an export of a lower generation that has parts on machines' own disks, and confirms that.
-For a role token, it removes only that token's exports.
+**Failed attempt.** After the commit, the client told the leader the path, the `generation` and the absent machines. Each exporter polled the leader every 2 s, and removed
+an export of a lower generation. It was undone, since it [deleted the current export](returning-exporter-deletes-current-export.md) of a shared directory.
+An export tester (a model) also found that:
 
-**Rejected.** Removing a manifest of the same generation would also drop the copies that a repair has replaced. But it could race with a later repair that uses them.
+- The removal wrote no markers, so a pattern's reader opened 222 of 1,500 files without an error.
+- A `read` token could evict all other tokens' records for good, without an audit line.
+- A directory's name that is not UTF-8 was altered in the JSON body.
 
-**Cost.** Keys of feature version 7 below `exports/missed/`, of at most 1 MiB; beyond that the oldest are dropped. One route, two RPC methods, and one request per exporter every 2 s.
+**Why a narrower removal is not enough.** An exporter cannot tell whether others share its directory, and it can pause between any check and the next system call.
 
-**Limits.** Nothing can change a machine's disk while its exporter is down or reaches no leader, so the earlier files are visible until then. A machine that returns
-after a repair of the same export keeps its copies of the repaired parts until `batch repair`.
+| Option | Defect |
+| --- | --- |
+| An exclusive lock | A paused exporter blocks every later export. On NFS the lock expires during the pause, and some file systems have none. |
+| Removing only the files that the checked manifest lists | Their names are unique, but `_manifest.json` and the markers are not, and no system call removes a name only if it is still the same file. Without markers, readers get a subset. |
+| Working through a descriptor of the directory | It excludes a version that is exchanged in, but not a replacement in place. |
 
-**Tests.** In `tests/test_export_absent_exporters.py`: `a_machine_that_missed_a_publication_drops_its_earlier_export`, which failed without the fix, and
-`a_missed_publication_removes_no_current_export_and_none_of_another_token`.
+**Test.** `a_machine_that_missed_a_publication_drops_its_earlier_export` in `tests/test_export_remedies.py` is expected to fail.

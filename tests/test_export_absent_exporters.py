@@ -1,20 +1,19 @@
 """Exporters that restart, fall silent or are down during a distributed batch."""
 
+import contextlib
 import os
 import subprocess
 import time
 from pathlib import Path
 
 import numpy as np
-import pytest
 import test_export_remedies
 from support.cluster import TERCET_PROGRAM, ProcessId, wait_until
 from support.commands import ingest_values, try_finish_command
-from support.etcd import EtcdHistory, encode_text
 from support.exports import MANIFEST_NAME
 from support.failpoint_gate import FailpointGate
-from support.roles import call_http, create_role_client
-from test_export_remedies import JOBS, SORT
+from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
+from test_export_remedies import SORT, Night
 
 local_night = test_export_remedies.local_night
 
@@ -82,57 +81,37 @@ def test_an_exporter_that_stops_once_the_other_has_returned_fails_no_check(local
     local_night.check_exports(["sorted"])
 
 
-def list_file_names(directory):
-    return sorted(path.name for path in directory.rglob("*") if path.is_file())
-
-
-@pytest.mark.parametrize("fault", ["kill", "pause", "kill_with_leader"])
-@pytest.mark.parametrize("name", ["sorted", "daily"])
-def test_a_machine_that_missed_a_publication_drops_its_earlier_export(local_night, fault, name):
-    cluster, night = local_night.cluster, local_night
-    command = night.make_command({name: JOBS[name]})
-    cluster.run_command(*command)
-    exporter = RestartableExporter(night, night.read_manifest(name)["parts"][0]["machine"])
-    directory = exporter.directory / "output" / name
-    (directory / "notes.txt").touch()
-    (cluster.pause_process if fault == "pause" else cluster.kill_process)(exporter.id)
-    night.ingest_values(range(len(night.values), 2 * len(night.values)))
-    cluster.run_command(*command[:2], "--run-id", "later", *night.options)
-    assert MANIFEST_NAME in list_file_names(directory)
-    if fault == "kill_with_leader":
-        leader_id = cluster.wait_for_leader()
-        cluster.kill_process(leader_id)
-        cluster.run_command("cluster", "start", leader_id)
-    if fault == "pause":
-        cluster.resume_process(exporter.id)
-    else:
+def test_an_exporter_that_returns_during_a_publication_keeps_the_new_export(start_cluster, tmp_path, monkeypatch):
+    """The exporters share a directory that the client does not see. The returning one is paused at its first change."""
+    root = tmp_path / "machines"
+    for name in ("client", "shared"):
+        (root / name).mkdir(parents=True)
+    monkeypatch.chdir(root / "client")
+    cluster = start_cluster(options=["--export-root", root])
+    for machine in cluster.list_process_ids("worker"):
+        (root / machine).symlink_to("shared")
+    night = Night(cluster, root, ["--output", MACHINE_LOCAL_PATH, "--distributed"])
+    night.ingest_values(range(400))
+    command = night.make_command({"sorted": SORT | {"partition_by": ["n"]}})
+    with contextlib.ExitStack() as night.exporter_stack:
+        night.exporter_stack.enter_context(run_exporters_in(cluster, root))
+        cluster.run_command(*command)
+        old_path = max(night.list_paths("sorted"), key=str)
+        exporter = RestartableExporter(night, "worker-0")
+        exporter.kill_process()
+        gate = FailpointGate(cluster, "export.before_exchange")
+        process = cluster.start_command(*command[:2], "--run-id", "later", *night.options)
+        gate.wait_for_thread()
         exporter.start_process()
-    wait_until(lambda: list_file_names(directory) == ["notes.txt"], "the machine has dropped its earlier export")
-    night.check_exports([name], batch_id="later")
-    cluster.run_command("batch", "repair", "later", *night.options)
-    night.check_exports([name], batch_id="later")
-
-
-def test_a_missed_publication_removes_no_current_export_and_none_of_another_token(local_night):
-    cluster, night = local_night.cluster, local_night
-    names = ["current", "other_token", "replaced"]
-    cluster.run_command(*night.make_command(dict.fromkeys(names, SORT)))
-    reader = create_role_client(cluster, "read")
-    machines = [process["id"] for process in cluster.list_processes("worker")]
-    for name, client, increment in zip(names, [cluster, reader, cluster], [0, 1, 1], strict=True):
-        generation = night.read_manifest(name)["generation"] + increment
-        body = {"directory": f"{night.options[1]}/{name}", "generation": generation, "machines": machines}
-        assert call_http(client, "POST", "/v1/missed-publications", body, cluster.wait_for_leader())[0] == 200
-    etcd, request = (
-        EtcdHistory(cluster),
-        {"key": encode_text("value/exports/missed/"), "range_end": encode_text("value/exports/missed0")},
-    )
-    wait_until(
-        lambda: "kvs" not in etcd.call_until_answered("metadata-0", "kv/range", request),
-        "the exporters have confirmed all publications",
-    )
-    assert not any(path.exists() for path in night.list_paths("replaced"))
-    night.check_exports(names[:2])
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: not old_path.exists(), "the exporter removes a file", 3, 0.0002)
+        cluster.pause_process(exporter.id)
+        gate.release_thread()
+        cluster.finish_command(process)
+        cluster.resume_process(exporter.id)
+        time.sleep(3)
+        night.check_exports(["sorted"], batch_id="later")
+        assert (root / "shared/output/sorted" / MANIFEST_NAME).exists()
 
 
 def count_staging_jobs(directory):

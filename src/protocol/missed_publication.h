@@ -16,19 +16,4 @@ struct MissedPublication {
   bool operator==(const MissedPublication&) const = default;
 };
 
-// Both requests go from an exporter to the leader.
-struct ListMissedPublicationsRequest {
-  static constexpr std::string_view kMethod = "export.list_missed_publications";
-  using Response = std::vector<MissedPublication>;
-  std::string machine;
-};
-
-// The machine no longer has the exports that `publications` replace.
-struct ConfirmMissedPublicationsRequest {
-  static constexpr std::string_view kMethod = "export.confirm_missed_publications";
-  struct Response {};
-  std::string machine;
-  std::vector<MissedPublication> publications;
-};
-
 }  // namespace tercet

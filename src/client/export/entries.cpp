@@ -70,16 +70,6 @@ std::string get_manifest_string(const Json& manifest, const std::string& name) {
   return manifest.contains(name) && manifest[name].is_string() ? manifest[name].get<std::string>() : "";
 }
 
-int64_t get_manifest_generation(const Json& manifest) {
-  int64_t generation = 0;
-  // Version 0.2.0 wrote only the second, which is a lower bound of the first.
-  for (const char* name : {"generation", "submit_unix_ms"}) {
-    if (manifest.contains(name) && manifest[name].is_number_integer())
-      generation = std::max(generation, manifest[name].get<int64_t>());
-  }
-  return generation;
-}
-
 std::string get_first_file(const Json& manifest) {
   const Json::json_pointer part("/parts/0");
   return manifest.contains(part) ? get_manifest_string(manifest[part], "file") : "";

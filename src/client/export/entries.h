@@ -29,8 +29,6 @@ void hide_part_files(const Path& assembly);
 Json read_manifest_in(const Path& directory);
 // Returns an empty string unless `manifest` has the string `name`.
 std::string get_manifest_string(const Json& manifest, const std::string& name);
-// Returns 0 for a manifest without one.
-int64_t get_manifest_generation(const Json& manifest);
 // Returns the path of the first part, or an empty string.
 std::string get_first_file(const Json& manifest);
 // Returns "NAME=" for a path that starts with a partition, and otherwise an empty string.

@@ -114,7 +114,6 @@ Json JobExport::publish_on_sites(std::span<const DirectorySite> sites, Json mani
   may_be_committed_ = true;
   commit_export_(manifest);
   evaluate_failpoint("export.after_commit");
-  dispatcher_.report_missed_publication(target_, manifest.at("generation"), sites[0].absent_machines);
   // The first site is the client's. Its manifest comes last, and so shows that every machine has one.
   dispatcher_.apply_actions(sites.subspan(1), make_publish_request);
   evaluate_failpoint("export.before_client_manifest");

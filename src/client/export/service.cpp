@@ -14,7 +14,6 @@
 #include "client/export/bucket_lock.h"
 #include "client/export/lock.h"
 #include "client/export/nested_exports.h"
-#include "client/export/replaced_exports.h"
 #include "rpc/socket.h"
 
 namespace tercet {
@@ -82,11 +81,6 @@ class ExportService {
 
   ~ExportService() { stop_source_.request_stop(); }
 
-  // Returns once `stop_token` is stopped.
-  void remove_replaced_exports(const ProcessConfig& config, const std::stop_token& stop_token) {
-    poll_missed_publications(config, rpc_client_, std::bind_front(&ExportService::apply_publication, this), stop_token);
-  }
-
  private:
   struct TaskState {
     std::optional<PartOutcome> outcome;
@@ -97,14 +91,6 @@ class ExportService {
     if (action == DirectoryAction::kLock) return leases_.acquire_lease(target.directory, target.owner_id);
     if (action == DirectoryAction::kUnlock) leases_.release_lease(target.owner_id);
     return action > DirectoryAction::kUnlock ? leases_.verify_lease(target.directory, target.owner_id) : nullptr;
-  }
-
-  void apply_publication(const MissedPublication& publication) {
-    ExportTarget target{.directory = publication.directory};
-    roots_.confine_target(target);
-    const auto mutex = get_directory_mutex(target.directory);
-    const std::lock_guard lock(*mutex);
-    remove_replaced_export(target.directory, publication);
   }
 
   // Keeps a repeated request from overlapping its first delivery.
@@ -237,10 +223,8 @@ void run_exporter(const Path& config_path) {
   std::vector<Path> roots = {config.data_directory};
   roots.append_range(
       parse_json(read_file(config_path), config_path.native()).value("export_prefixes", std::vector<std::string>()));
-  ExportService service(config, std::move(roots));
+  const ExportService service(config, std::move(roots));
   spdlog::info("started address={} export_root={:?}", config.address, config.data_directory.string());
-  const std::jthread removal_thread(
-      [&](const std::stop_token& token) { service.remove_replaced_exports(config, token); });
   int signal_number = 0;
   sigwait(&signals, &signal_number);
 }
