@@ -46,11 +46,19 @@ bool holds_ipv4_addresses(const FieldBatch& batch, const arrow::Array& array, st
                "integer, or pass --set exporter_id=NUMBER");
 }
 
-// An exporter has one text, whichever values its batch has besides.
-ArrayPointer render_binary_exporters(const FieldBatch& batch, const ArrayPointer& array, std::string_view field_name) {
+bool has_unprintable_ipv4_address(const arrow::Array& array) {
+  return std::ranges::any_of(list_valid_rows(array), [&](int64_t row) {
+    return get_bytes(array, row).size() == kIpv4Size && !is_name(get_unpadded_text(array, row));
+  });
+}
+
+// Only a value of 4 printable bytes depends on the other values of its batch, and only outside an address field.
+ArrayPointer render_binary_exporters(const FieldBatch& batch, const ArrayPointer& array, std::string_view field_name,
+                                     const FlowFormat& format) {
   const bool is_address_field = has_name(kExporterAddressFields, field_name);
-  const bool has_addresses = is_address_field || (!has_name(kExporterNameFields, field_name) &&
-                                                  holds_ipv4_addresses(batch, *array, field_name));
+  const bool is_name_field = has_name(kExporterNameFields, field_name) && has_name(format.exporter, field_name);
+  const bool has_addresses = is_address_field || (is_name_field ? has_unprintable_ipv4_address(*array)
+                                                                : holds_ipv4_addresses(batch, *array, field_name));
   const ArrayPointer addresses = render_addresses(array);
   return build_strings(*array, [&](int64_t row) {
     const size_t size = get_bytes(*array, row).size();
@@ -106,7 +114,7 @@ void convert_arrays_to_text(FieldBatch& batch, const FlowBinding& binding, std::
       array = render_large_floats(batch, array, field_names[index], !is_fraction && kind != kString);
     }
     if (is_binary(*array) && kind != kBytes && is_in_list(fields.exporter))
-      array = render_binary_exporters(batch, array, field_names[index]);
+      array = render_binary_exporters(batch, array, field_names[index], binding.format);
     array = decode_text_values(array, kind);
     if (kind == kIp || kind == kIpv4) array = render_addresses(array);
   }

@@ -191,7 +191,7 @@ class FlowRowReader {
   Word read_exporter() {
     for (const auto& indexes : fields_.exporter) {
       const std::string_view text = read_field(indexes[0]);
-      if (is_unset(text) || is_zero(text)) continue;
+      if (is_unset(text) || is_zero(text) || text == "::") continue;
       const arrow::Array* array = batch_.find_array(field_index);
       if (array == nullptr || !is_nan(*array, row))
         return exporters_.get_exporter_id(text, format_.has_base64_exporter, parser_);
