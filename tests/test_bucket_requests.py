@@ -336,6 +336,29 @@ def test_an_outage_during_the_final_check_ends_the_command_at_its_first_job(mini
     assert len(requests) < len(jobs)
 
 
+@pytest.mark.parametrize("is_single_job", [False, True])
+def test_the_advice_after_an_outage_completes_the_batch(minio, url, cluster, is_single_job):
+    has_outage = threading.Event()
+
+    def handle_request(request):
+        if request.method == "POST" and "uploads" in request.path:
+            has_outage.set()
+        return make_error_response(400, "Outage") if has_outage.is_set() else request.forward_to_server()
+
+    command = ["run", cluster.write_json({"jobs": [SMALL_JOB]})]
+    if is_single_job:
+        command = ["sort", SMALL_JOB["dataset"], "--key", ",".join(SMALL_JOB["key"])]
+    with use_proxy(cluster, minio, handle_request):
+        stderr = cluster.run_command(*command, "--output", url, expected_status=1).stderr
+    advice = re.search(r"`tercet (batch wait \S+ --output) DIR`", stderr)
+    assert advice, stderr
+    (job,) = cluster.run_json(*advice[1].split(), url)["jobs"]
+    if is_single_job:
+        assert count_listed_rows(minio, url) == job["result"]["record_count"] > 0
+    else:
+        check_objects(cluster, minio, SMALL_JOB, job, f"{url}/sorted")
+
+
 def test_the_retries_of_a_silent_endpoint_end_by_their_timeout(cluster):
     """Each attempt takes 15 s, and the variable shortens the timeout from two minutes to 3 s."""
     with socket.create_server(("127.0.0.1", 0)) as server:

@@ -30,6 +30,14 @@ def test_the_rerun_of_a_batch_that_published_nothing_keeps_its_encoding(night, e
     check_encoding(night, encoding, "rerun")
 
 
+def test_a_rerun_as_parquet_inherits_no_addresses_from_a_csv_batch(night):
+    command = night.make_command({"sorted": SORT})
+    night.cluster.run_command(*command, "--format", "csv", "--addresses", "text")
+    shutil.rmtree("output")
+    night.cluster.run_command("batch", "rerun", "night", "--all", "--format", "parquet", *night.options)
+    assert night.read_manifest("sorted").get("addresses", "binary") == "binary"
+
+
 def test_a_repair_without_any_manifest_keeps_the_encoding(night):
     night.cluster.run_command(*night.make_command({"sorted": SORT}), "--format", "csv")
     shutil.rmtree("output")

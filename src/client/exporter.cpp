@@ -115,6 +115,7 @@ class BatchExport {
       : cluster_(cluster), options_(options), dispatcher_(cluster, options.is_distributed) {}
 
   ExportProblems export_jobs(const std::string& batch_id) {
+    exported_batch_id_ = batch_id;
     const std::string target = get_parts_target(batch_id);
     PartExchangeResponse response;
     const OutputEncoding encoding{std::string(get_format_name(parse_output_format(options_.format))),
@@ -361,8 +362,16 @@ class BatchExport {
   // Throws if `exception` is a failed request and the bucket still fails, since each further job would wait for the
   // same retries.
   void check_bucket_availability(const std::exception& exception) const {
-    if (is_object_url(options_.output_directory) && convert_exception(exception).get_code() == ErrorCode::kIo)
+    if (!is_object_url(options_.output_directory) || convert_exception(exception).get_code() != ErrorCode::kIo) return;
+    try {
       get_object_client().list_objects(options_.output_directory / "", 1);
+    } catch (const Error& error) {
+      if (exported_batch_id_.empty()) throw;
+      throw_error(error.get_code(),
+                  "{0}; once the bucket answers, `tercet batch wait {1} --output DIR` completes the batch, and "
+                  "`tercet batch cancel {1}` ends it",
+                  error.what(), exported_batch_id_);
+    }
   }
 
   void record_publication_error(const PartListing& job, const std::exception& exception) {
@@ -472,6 +481,7 @@ class BatchExport {
   std::map<std::string, PublishRequest> publish_requests_;
   std::set<std::string> ended_job_ids_;
   uint64_t published_record_count_ = 0;
+  std::string exported_batch_id_;  // Empty in check_exports, whose batch has ended.
   ExportProblems problems_;
 };
 
@@ -556,7 +566,9 @@ PublishedOptions read_published_options(ClusterClient& cluster, const Json& batc
   }
   if (!batch.contains("encoding")) return options;
   const auto encoding = parse_export_message<OutputEncoding>(batch["encoding"]);
-  return {{encoding.format}, {encoding.addresses}, options.has_machine_parts};
+  PublishedOptions stored_options{{encoding.format}, {}, options.has_machine_parts};
+  if (encoding.format == "parquet") stored_options.addresses.insert(encoding.addresses);
+  return stored_options;
 }
 
 ExportProblems check_batch_exports(ClusterClient& cluster, const ExportCheck& check, const ExportOptions& options) {
