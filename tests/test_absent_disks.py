@@ -26,6 +26,7 @@ from support.storage import (
     ingest_rows,
     kill_workers,
     list_groups,
+    list_segment_files,
     read_if_present,
     restart_worker,
 )
@@ -276,6 +277,17 @@ def test_a_forced_decommission_ends_beside_lost_segments_and_moves_the_others(st
     result = try_finish_command(cluster.start_command("cluster", "decommission", "worker-0", "--force"), 60)
     assert result.returncode == 0, result.stderr
     assert_dataset_equals(cluster, "t", tables)
+
+
+def test_a_forced_decommission_removes_the_dead_holders_of_a_lost_segment(start_cluster):
+    cluster = start_cluster(6)
+    ingest_rows(cluster, "lost", generate_rows(100, seed=0), "--replicas", 2)
+    cluster.wait_until_healthy()
+    holder_ids = [name for name in cluster.list_process_ids("worker") if list_segment_files(cluster, name)]
+    kill_workers(cluster, holder_ids)
+    result = try_finish_command(cluster.start_command("cluster", "decommission", *holder_ids, "--force"), 60)
+    assert result.returncode == 0, result.stderr
+    assert not set(holder_ids) & set(cluster.list_process_ids("worker"))
 
 
 def test_a_partial_copy_moves_to_a_disk_with_space_for_its_group(start_cluster):

@@ -86,7 +86,7 @@ void add_administration_commands(CLI::App& cluster, CommandContext& context) {
   CLI::App* decommission = cluster.add_subcommand("decommission", "Move workers' data to the others and remove them");
   decommission->add_option("worker_ids", *worker_ids, "IDs from `cluster status`")->required();
   const CLI::Option* force_removal = decommission->add_flag(
-      "--force", "Proceed although segments are lost; gives up copies on these workers' failed disks");
+      "--force", "Proceed although segments have no copy that is up, and give up any on these workers");
   decommission->callback(
       [&context, worker_ids, force_removal] { run_decommission(context, *worker_ids, force_removal->count() > 0); });
 

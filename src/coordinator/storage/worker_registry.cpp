@@ -70,12 +70,15 @@ WorkerRegistry::DependentSegments WorkerRegistry::count_dependent_segments(Worke
            replicas_.count_distinct(group.holders, &StorageWorker::machine, is_other_keeper) >= live_machines.size() &&
            replicas_.count_distinct(group.holders, &StorageWorker::domain, is_other_keeper) >= kAcknowledgedCopyCount;
   };
+  // After a leader change, a running worker's copies are not up until it has reported them.
+  const bool accepts_loss = is_forced && (worker.is_up || replicas_.is_down_for(worker, kWorkerReportTimeout));
   DependentSegments segments;
   for (const auto& [group_id, group] : replicas_.get_groups()) {
     // No report proves that the worker lacks a copy: a disk can be absent for any part of an inventory. So only a copy
     // that is up on another worker shows that the last one is not here.
-    const bool may_hold_group = !worker.was_reconciled || worker.groups.contains(group_id) ||
-                                (!is_forced && replicas_.count_up_copies(group) == 0);
+    const bool has_up_copy = replicas_.count_up_copies(group) > 0;
+    const bool may_hold_group =
+        has_up_copy ? !worker.was_reconciled || worker.groups.contains(group_id) : !accepts_loss;
     if (!may_hold_group || replicas_.is_replicated(group, is_other_keeper) || is_on_all_live_machines(group)) continue;
     segments.count += group.member_count;
     if (replicas_.count_distinct(group.holders, &StorageWorker::machine, is_other_keeper) == 0) {

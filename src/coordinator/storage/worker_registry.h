@@ -26,8 +26,7 @@ class WorkerRegistry {
   // Removes the drained workers that only the configuration lists as removed.
   void remove_unconfigured_workers();
 
-  // These two take the lock, and are idempotent. With `is_forced`, they trust the worker's inventory although a segment
-  // has no copy that is up.
+  // These two take the lock, and are idempotent. With `is_forced`, they ignore segments without a copy that is up.
   DrainProgress drain_worker(WorkerId id, bool is_forced, std::string_view token_name);
   // Throws kConflict if segments depend on the worker, and kUnavailable until the removal is recorded.
   // An `id` that is no member stays available to a future worker, unless the caller states that it `is_configured`.
