@@ -97,9 +97,7 @@ Word DatasetOperations::get_pending_watermark(const std::string& dataset) const 
 }
 
 RewriteLimits DatasetOperations::get_rewrite_limits(RewritePurpose purpose) {
-  // The ledger must know the files that were stored just before this operation.
-  for (const auto& [id, worker] : services_.replicas.get_workers())
-    services_.disk_space.set_stored_bytes(id, worker.stored_bytes);
+  services_.update_disk_space();  // The limits last for the whole operation.
   return services_.disk_space.get_rewrite_limits(purpose);
 }
 

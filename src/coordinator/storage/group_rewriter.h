@@ -18,6 +18,7 @@ struct RewriteServices {
   TaskDispatcher& dispatcher;
   DiskSpaceLedger& disk_space;
   std::function<uint64_t(const std::string& dataset)> get_max_held_sequence;  // See GarbageCollector.
+  std::function<void()> update_disk_space;  // Gives `disk_space` the current reports and stored sizes.
 };
 
 // Has the workers make new groups of one dataset from existing ones. The new groups are safe from collection while
