@@ -7,7 +7,6 @@
 #include "base/page_pool.h"
 #include "base/parallel.h"
 #include "client/export/lock.h"
-#include "protocol/missed_publication.h"
 
 namespace tercet {
 namespace {
@@ -85,7 +84,7 @@ struct ExportDispatcher::Exporter {
 };
 
 ExportDispatcher::ExportDispatcher(ClusterClient& cluster, bool is_distributed)
-    : cluster_(cluster), rpc_client_(cluster.get_rpc_client()) {
+    : rpc_client_(cluster.get_rpc_client()) {
   if (!is_distributed) return;
   for (const Json& exporter : list_exporters(cluster)) {
     exporters_[exporter.at("machine")] = std::make_unique<Exporter>(exporter.at("address"));
@@ -284,10 +283,7 @@ std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& targ
   for (size_t index = 0; index < sites.size(); ++index) {
     if (is_unavailable[index] == 0) available_sites.push_back(std::move(sites[index]));
   }
-  std::ranges::set_difference(std::views::keys(exporters_),
-                              available_sites | std::views::drop(1) | std::views::transform(&DirectorySite::machine),
-                              std::back_inserter(available_sites[0].absent_machines));
-  absence_count_ += available_sites[0].absent_machines.size();
+  absence_count_ += exporters_.size() + 1 - available_sites.size();
   return available_sites;
 }
 
@@ -362,15 +358,6 @@ void ExportDispatcher::renew_leases(const std::stop_token& stop_token) {
       }
     });
   }
-}
-
-void ExportDispatcher::report_missed_publication(const ExportTarget& target, int64_t generation,
-                                                 const std::vector<std::string>& machines) {
-  if (machines.empty() || is_object_url(target.directory) ||
-      get_cluster_feature_version() < MissedPublication::kSinceVersion)
-    return;
-  cluster_.call_api("POST", "/v1/missed-publications",
-                    {{"directory", target.directory}, {"generation", generation}, {"machines", machines}});
 }
 
 void ExportDispatcher::apply_actions(std::span<const DirectorySite> sites,

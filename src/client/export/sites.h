@@ -11,7 +11,6 @@ struct DirectorySite {
   std::string machine;  // Empty for the client's directory, unless that is on one exporter's own disk.
   bool is_on_client = false;
   DirectoryInventory inventory;
-  std::vector<std::string> absent_machines;  // Only in the client's: those whose exporters the list omits.
 };
 
 // Returns, for each part that a site has, the index of such a site. A published part stays where it is.
