@@ -28,6 +28,7 @@ def test_batch_wait_says_that_an_interrupted_export_needs_output(start_cluster, 
     )
     gate.wait_for_thread()
     process.kill()
+    process.wait()
     gate.release_thread()
     process = cluster.start_command("batch", "wait", "night")
     (advice,) = re.findall("`tercet (batch wait night --output) DIR`", process.stderr.readline())
