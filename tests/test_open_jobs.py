@@ -60,3 +60,19 @@ def test_the_plan_of_a_sort_includes_its_probe(start_cluster):
     (report,) = cluster.run_batch(jobs)["jobs"]
     with raise_as_bug():
         assert report["rounds"]["used"] <= plan["rounds"]["planned"]
+
+
+@pytest.mark.parametrize(
+    "round_budget",
+    [
+        pytest.param(1, marks=mark_open_bug("a series without a sample counts as 0 bytes of its group")),
+        pytest.param(2, marks=mark_open_bug("the disk check sums the shuffles of groups that run in turns")),
+    ],
+)
+def test_many_filtered_percentiles_take_turns(start_cluster, round_budget):
+    cluster = start_with_records(start_cluster, "64MiB")
+    job = {"kind": "percentiles", "dataset": "t", "column": "flow", "percentiles": [50], "rounds": round_budget}
+    jobs = [job | {"name": f"job{index}", "where": f"bytes != {41 + index}"} for index in range(40)]
+    reports = try_jobs(cluster, jobs, stall_timeout_seconds=10)
+    with raise_as_bug():
+        assert {report["error"] for report in reports.values()} == {None}
