@@ -397,3 +397,17 @@ def test_a_renamed_file_is_edited_after_its_duplicate_was_retracted(spool):
     spool.store_new()
     retract_files(spool, {"x": [1, 2, 3]})
     assert "still has records" in try_store_file(spool, "log-1.csv", [9, 2, 3])[1]
+
+
+@pytest.mark.parametrize("is_replaced", [True, False], ids=["replace", "undo"])
+def test_a_grown_log_is_refused_after_a_retraction_that_equals_a_removed_file(spool, is_replaced):
+    store_file(spool, "merged.csv", [7, 1, 2, 8, 3], "--batch-id", "merged")
+    (spool.directory / "merged.csv").unlink()
+    if not is_replaced:
+        undo_batch(spool, "merged")
+    spool.write_file("log.csv", [1, 2, 3])
+    spool.write_file("other.csv", [7, 8])
+    spool.run_ingest(*["--replace", "merged"] * is_replaced)
+    retract_files(spool, {"x": [7, 1, 2, 8, 3]})
+    status, _ = try_store_file(spool, "log.csv", [1, 2, 3, 4])
+    assert (status, read_net_values(spool)) == (2, [])

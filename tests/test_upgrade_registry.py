@@ -58,6 +58,22 @@ def test_a_log_that_was_corrected_before_finalize_grows(cluster, retractions):
     assert read_net_values(spool) == [1, 2, 3, 9, 10]
 
 
+@pytest.mark.parametrize("is_retracted_again", [False, True])
+def test_only_a_retraction_after_a_correction_before_finalize_refuses_the_log(cluster, is_retracted_again):
+    spool = Spool(cluster)
+    store_file(spool, "log.csv", [1, 2, 3])
+    retract_files(spool, {"x": [1], "y": [2, 3]})
+    spool.write_file("log.csv", [1, 2, 9])
+    spool.run_ingest()
+    if is_retracted_again:
+        spool.write_file("other.csv", [7])
+        spool.store_new()
+        retract_files(spool, {"z": [7, 9, 1, 2]})
+    cluster.run_command("cluster", "finalize")
+    status, output = try_store_file(spool, "log.csv", [1, 2, 9, 4])
+    assert (status, read_net_values(spool)) == ((2, []) if is_retracted_again else (0, [1, 2, 4, 9])), output
+
+
 @mark_open_bug("release 0.4.0 kept only the last version of a grown file")
 def test_the_undo_of_the_first_part_of_a_log_is_noticed(cluster):
     cluster.run_command("dataset", "undo", "grown", 0)

@@ -203,14 +203,9 @@ void RetractionIndex::fetch_log(uint32_t added_column_count, uint64_t file_count
   std::set<RecordDigest> digests;
   for (const RegistryKey& key : keys) digests.insert_range(read_log(key, registry_));
   fetch_events(digests, registry_);
-  const auto make_key = [](RecordDigest digest) { return make_content_key(digest.count, digest.checksum); };
-  const std::vector content_keys(std::from_range, digests | std::views::transform(make_key));
-  registry_.fetch_entries(content_keys);
-  for (const auto& [digest, content_key] : std::views::zip(digests, content_keys)) {
+  for (const RecordDigest digest : digests) {
     const FileVersion* retraction = find_last_retraction(digest, registry_);
-    if (retraction == nullptr) continue;
-    if (registry_.find_entry(content_key) != nullptr) exact_checksums_.insert(retraction->checksum);
-    if (!retractions_.emplace(retraction->checksum, retraction).second) continue;
+    if (retraction == nullptr || !retractions_.emplace(retraction->checksum, retraction).second) continue;
     for (const uint64_t checksum : retraction->scattered_checksums) samples_.emplace(checksum, retraction);
   }
 }
@@ -222,10 +217,19 @@ std::set<const FileVersion*> RetractionIndex::fetch_later_retractions(const File
   if (file_count <= first_version.retraction_count) return {};
   for (uint32_t count = first_version.added_column_count; count <= file.records.added_column_count; ++count)
     fetch_log(count, file_count - std::min(file_count, last_version.retraction_count));
+  // Below feature version 7, each `retraction_count` is 0, so only the successor entry has the order.
+  const RegistryKey successor_key = make_successor_key({first_version.record_count, first_version.checksum});
+  if (first_version.host_hash == 0) registry_.fetch_entries({&successor_key, 1});
+  const RegistryMatch* successor = first_version.host_hash == 0 ? registry_.find_entry(successor_key) : nullptr;
+  const auto precedes_first_version = [&](const FileVersion& retraction) {
+    return retraction.retraction_count == 0 && successor != nullptr && !successor->is_undone &&
+           std::ranges::contains(successor->version.value().scattered_checksums,
+                                 hash_retraction_id(retraction.ingest_id));
+  };
   return {std::from_range, retractions_ | std::views::values | std::views::filter([&](const FileVersion* retraction) {
                              return retraction->retraction_count >= first_version.retraction_count &&
                                     retraction->added_column_count >= first_version.added_column_count &&
-                                    !exact_checksums_.contains(retraction->checksum);
+                                    !precedes_first_version(*retraction);
                            })};
 }
 

@@ -49,8 +49,7 @@ class RetractionAttributor {
   std::set<std::tuple<uint64_t, std::string, uint64_t>> identities_;  // These do not depend on the schema.
 };
 
-// The live files of retractions that cancel no stored file exactly, by their sampled records. The files of an ingest
-// share it.
+// The live files of retractions, by their sampled records. The files of an ingest share it.
 class RetractionIndex {
  public:
   explicit RetractionIndex(RegistryView& registry) : registry_(registry) {}
@@ -69,7 +68,6 @@ class RetractionIndex {
   RegistryView& registry_;
   std::set<RegistryKey> log_keys_;                      // Those that were read.
   std::map<uint64_t, const FileVersion*> retractions_;  // By checksum, since each has one entry per schema.
-  std::set<uint64_t> exact_checksums_;                  // Of those that cancel exactly a stored file.
   std::unordered_multimap<uint64_t, const FileVersion*> samples_;
 };
 

@@ -1,0 +1,12 @@
+# A retraction that equals an undone or replaced file was ignored
+
+- **Found by:** a registry tester (a model), in the fix for logs that were corrected before `cluster finalize`.
+- **Symptom:** after a merged file was replaced by its parts and then retracted, `--skip-stored` stored only the new
+  rows of a grown part, with status 0.
+- **Cause:** `RetractionIndex` omitted each retraction with a content key, and that key outlives an undo.
+- **Fix:** that rule is deleted. Before `cluster finalize`, the successor entry of a version tells which retractions
+  preceded it. This also lets a log grow that was corrected then with several files of retractions, which was refused.
+- **Cost:** a grown log is again refused if the retraction of another file has a sampled record of it, and at least as
+  many records. So can be one that was corrected twice before `cluster finalize`.
+- **Tests:** `test_a_grown_log_is_refused_after_a_retraction_that_equals_a_removed_file`,
+  `test_only_a_retraction_after_a_correction_before_finalize_refuses_the_log`.
