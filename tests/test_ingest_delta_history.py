@@ -1,6 +1,8 @@
 """The history of a Delta Lake table never makes an ingest store a row twice, and appended files are stored."""
 
 import json
+import resource
+import shutil
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -312,3 +314,61 @@ def test_a_moved_and_compacted_table_replaces_its_batch(table):
     table.directory = table.directory.rename(table.cluster.create_path())
     table.run_ingest("--replace", batch_id)
     assert table.read_values() == [1, 2]
+
+
+def test_a_table_that_was_created_again_replaces_its_batch(table):
+    def create_table(table_id, files):
+        shutil.rmtree(table.directory)
+        write_log_file(table.directory, f"{0:020}.json", [{"metaData": {"id": table_id}}])
+        table.version = 0
+        table.write_commit(files)
+
+    create_table("first", {"a": [1], "b": [2]})
+    batch_id = table.run_ingest("--skip-stored")["batch_id"]
+    create_table("second", {"c": [1, 9]})
+    table.run_ingest("--replace", batch_id)
+    assert table.read_values() == [1, 9]
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_the_statistics_of_a_skipped_file_are_kept(table, is_moved):
+    statistics = format_statistics(0, 99)
+    table.write_commit({"a": range(100)}, **({"stats": statistics} if is_moved else {}))
+    table.store_new()
+    if is_moved:
+        table.directory = table.directory.rename(table.cluster.create_path())
+    else:  # As for a file of release 0.4.0, the registry has no statistics.
+        table.version = -1
+        table.write_commit({"a": range(100)}, stats=statistics)
+    assert table.store_new() == (0, 1)
+    table.write_commit(removed=["a"])
+    table.write_checkpoint()
+    table.expire_commits(1)
+    (table.directory / "a").unlink()
+    table.write_commit({"b": range(500, 510)}, stats=format_statistics(500, 509))
+    assert table.store_new()[0] == 10
+    table.write_commit({"c": [50, 600]}, stats=format_statistics(50, 600))
+    assert REFUSAL in table.get_error("--skip-stored")
+
+
+def test_the_comparison_with_many_deleted_files_reads_each_new_file_once(table):
+    file_count, row_count = 100, 2000
+
+    def build_files(start):
+        indexes = range(start, start + file_count)
+        return {f"f{index}": range(index * row_count, (index + 1) * row_count) for index in indexes}
+
+    def measure_cpu_seconds():
+        start_seconds = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+        assert table.store_new()[0] == file_count * row_count
+        return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - start_seconds
+
+    table.write_commit(build_files(0))
+    first_seconds = measure_cpu_seconds()
+    table.write_commit(removed=list(table.additions))
+    table.write_checkpoint()
+    table.expire_commits(1)
+    table.write_commit(build_files(file_count))
+    assert measure_cpu_seconds() < 8 * first_seconds + 0.5
+    table.write_commit({"repeated": [10**6, 57 * row_count + 3]})
+    assert REFUSAL in table.get_error("--skip-stored")

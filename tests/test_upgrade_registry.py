@@ -10,6 +10,8 @@ from test_ingest_version_history import store_file, try_store_file
 from upgrade.archives import extract_archive
 from upgrade.create_registry_fixture import HISTORIES, get_archive_path, ingest_mounted_directory
 
+CONDITIONAL_REMEDY = "if all those batches were undone or retracted, ingest it alone with a new --batch-id"
+
 
 @pytest.fixture
 def cluster(request, tmp_path):
@@ -37,7 +39,10 @@ def test_the_files_of_the_previous_release_grow(cluster, state):
             forget_ingests(cluster, dataset)
         status, output = try_store_file(spool, "log.csv", [1, 2, 3, 4])
         assert status == (0 if is_live else 2), dataset
-        if not is_live:
+        if dataset in ("undone", "retracted"):  # These have the same registry entries as a removed duplicate.
+            assert CONDITIONAL_REMEDY in output
+            spool.run_ingest("--batch-id", "whole")
+        elif not is_live:
             assert "ingest it alone without --skip-stored" in output
             spool.run_ingest()
         store_file(spool, "log.csv", range(1, 6))
@@ -46,6 +51,39 @@ def test_the_files_of_the_previous_release_grow(cluster, state):
         spool.run_ingest()
         store_file(spool, "log.csv", range(1, 8))
         assert read_net_values(spool) == list(range(1, 8)), dataset
+
+
+def test_the_removal_of_a_duplicate_repeats_no_rows(cluster):
+    cluster.run_command("cluster", "finalize")
+    for dataset in ("undone_duplicate", "retracted_duplicate"):
+        spool = make_spool(cluster, dataset)
+        spool.write_file("log.csv", [1, 2, 3, 4])
+        assert CONDITIONAL_REMEDY in spool.get_error(), dataset
+        assert CONDITIONAL_REMEDY in spool.get_error("--skip-stored"), dataset
+        store_file(spool, "log.csv", [4], "--store-rewritten")
+        assert read_net_values(spool) == [1, 2, 3, 4], dataset
+
+
+def test_a_grown_file_follows_a_removal_that_cannot_be_of_a_duplicate(cluster):
+    for dataset, options in {"generated_id": [], "stored": ["--replace", "0"]}.items():
+        spool = make_spool(cluster, dataset)
+        spool.write_file("log.csv", [1, 2, 3, 4])
+        spool.run_ingest(*options)
+        assert read_net_values(spool) == [1, 2, 3, 4], dataset
+
+
+@mark_open_bug("release 0.4.0 overwrote the version of a file with that of its duplicate")
+def test_a_log_grows_after_its_duplicate_was_undone(cluster):
+    status, _ = try_store_file(make_spool(cluster, "undone_duplicate"), "log.csv", [1, 2, 3, 4])
+    with raise_as_bug():
+        assert status == 0
+
+
+@mark_open_bug("release 0.4.0 kept no log of retractions")
+def test_a_retraction_in_two_files_is_noticed(cluster):
+    status, _ = try_store_file(make_spool(cluster, "retracted_in_parts"), "log.csv", [1, 2, 3, 4])
+    with raise_as_bug():
+        assert status == 2
 
 
 @pytest.mark.parametrize("retractions", [{"x": [1, 2, 3, 4]}, {"x": [1], "y": [2, 3, 4]}], ids=["whole", "parts"])

@@ -25,6 +25,12 @@ HISTORIES = {
     "whole_after_retraction": (["store_first", "retract_first", "store_start", "append"], True),
     "stored_again": (["store", "retract", "store"], True),
 }
+# By dataset: the steps. The registry has no exact record of these.
+INEXACT_HISTORIES = {
+    "undone_duplicate": ["store", "store", "undo"],
+    "retracted_duplicate": ["store", "store", "retract"],
+    "retracted_in_parts": ["store", "retract_first", "retract_end"],
+}
 
 
 def get_archive_path(version):
@@ -55,16 +61,20 @@ def store_rotated_log(cluster, directory):
 def fill_cluster(cluster, input_directory):
     settings = [f"batch_retention_seconds={RETENTION_SECONDS}", "index_buffer_entry_count=4"]
     cluster.run_command("storage", "configure", *settings)
-    for dataset, (steps, _) in HISTORIES.items():
+    for dataset, steps in ({name: steps for name, (steps, _) in HISTORIES.items()} | INEXACT_HISTORIES).items():
         path = input_directory / f"{dataset}.csv"
         for index, step in enumerate(steps):
             action, _, part = step.partition("_")
-            path.write_text({"first": "n\n1\n", "start": "n\n1\n2\n", "": "n\n1\n2\n3\n"}[part])
+            path.write_text({"first": "n\n1\n", "start": "n\n1\n2\n", "end": "n\n2\n3\n", "": "n\n1\n2\n3\n"}[part])
             if action == "undo":
                 cluster.run_command("dataset", "undo", dataset, index - 1)
             else:
                 options = {"append": ["--skip-stored"], "retract": ["--retract"]}.get(action, [])
                 cluster.run_command("ingest", dataset, path, "--batch-id", index, *options)
+    path = input_directory / "generated_id.csv"
+    path.write_text("n\n1\n2\n3\n")
+    cluster.run_command("ingest", "generated_id", path)
+    cluster.run_command("ingest", "generated_id", path, "--retract")
     store_rotated_log(cluster, input_directory / "rotated")
     for index in range(150):  # These cause a checkpoint, so that a later release does not replay the undos.
         cluster.run_command("ingest", "other", path, "--batch-id", index)

@@ -21,7 +21,8 @@ std::vector<TrackedFile> list_earlier_views(std::span<const TrackedFile> files) 
 }
 
 // Exists for an ingest of several files that --skip-stored selected. Its version has their number as `record_count`,
-// the first paths as `path`, and the hash and file count of each table as `scattered_checksums`.
+// the first paths as `path`, the hash and file count of each table as `scattered_checksums`, and the tables'
+// `directory_hash` as `record_samples`.
 RegistryKey make_selection_key(const std::string& ingest_id) { return hash_key_text("selection " + ingest_id); }
 
 // Fetches the retractions of `files` and of their predecessors, and sets `predecessor_retraction_ids`.
@@ -382,6 +383,7 @@ SkippedFiles describe_skipped_files(std::span<const TrackedFile> files, Registry
 
 struct TableFiles {
   uint64_t count = 0;
+  uint32_t directory_hash = 0;
   bool is_whole = false;  // They are all current files of the table.
 };
 
@@ -395,7 +397,8 @@ std::multimap<uint64_t, TableFiles> count_table_files(std::span<const TrackedFil
   for (const auto& [directory, table_inputs] : inputs) {
     const LoggedTableVersion& version = *table_inputs.front()->table_version;
     tables.emplace(hash_bytes(view_bytes(version.table_id.empty() ? directory : version.table_id)),
-                   TableFiles{table_inputs.size(), table_inputs.size() == version.file_paths.size()});
+                   TableFiles{table_inputs.size(), static_cast<uint32_t>(hash_bytes(view_bytes(directory))),
+                              table_inputs.size() == version.file_paths.size()});
   }
   return tables;
 }
@@ -414,9 +417,10 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
   };
   FilesByPath unchanged_files;
   const auto unchanged = std::ranges::stable_partition(files, std::not_fn(is_unchanged));
+  std::vector<RegistryEntry> range_entries = list_missing_range_entries(unchanged, registry);
   for (TrackedFile& file : unchanged) unchanged_files.emplace(auto(file.input.canonical_path), std::move(file));
   files.erase(unchanged.begin(), unchanged.end());
-  if (files.empty()) return {};
+  if (files.empty()) return {.entries = std::move(range_entries)};
 
   sample_files(files);
   evaluate_failpoint("ingest.before_first_read");
@@ -458,6 +462,8 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
     }
   }
   SkippedFiles skipped = describe_skipped_files(stored_files, registry);
+  skipped.entries.append_range(range_entries);
+  skipped.entries.append_range(list_missing_range_entries(stored_files, registry));
   files = std::move(new_files);
   std::erase_if(files, [&](const TrackedFile& file) {
     return std::ranges::any_of(list_predecessors(file, registry),
@@ -572,8 +578,12 @@ void check_replaced_files(std::span<const TrackedFile> files, RegistryView& regi
     std::multimap<uint64_t, TableFiles> tables = count_table_files(files);
     uint64_t stored_count = version.record_count;
     uint64_t named_count = files.size();
-    for (const auto words : version.scattered_checksums | std::views::chunk(2)) {
-      const auto table = tables.find(words.front());
+    for (const auto [words, directory_hash] :
+         std::views::zip(version.scattered_checksums | std::views::chunk(2), version.record_samples)) {
+      auto table = tables.find(words.front());
+      if (table == tables.end())  // A table that was created again has another ID.
+        table =
+            std::ranges::find(tables, directory_hash, [](const auto& entry) { return entry.second.directory_hash; });
       if (table == tables.end() || !table->second.is_whole) continue;
       stored_count -= words.back();
       named_count -= tables.extract(table).mapped().count;
@@ -619,8 +629,10 @@ std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const 
         format_text("{:.200}, {:.200}{}", files[0].input.path, files[1].input.path, files.size() > 2 ? ", ..." : "");
     constexpr size_t kMaxTableCount = 256;  // An entry must fit a page of the index.
     FileVersion selection{.record_count = files.size(), .path = paths.substr(0, kMaxRegistryPathBytes)};
-    for (const auto& [table_hash, table] : count_table_files(files) | std::views::take(kMaxTableCount))
+    for (const auto& [table_hash, table] : count_table_files(files) | std::views::take(kMaxTableCount)) {
       selection.scattered_checksums.append_range(std::array{table_hash, table.count});
+      selection.record_samples.push_back(table.directory_hash);
+    }
     update.add_entries({{make_selection_key(ingest_id), std::move(selection)}});
   }
   return update.take_entries();

@@ -5,6 +5,7 @@
 #include "cli/files/live_versions.h"
 #include "cli/files/retractions.h"
 #include "cli/files/version_history.h"
+#include "formats/input/input_paths.h"
 
 namespace tercet {
 namespace {
@@ -55,6 +56,14 @@ bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version,
   return has_enough_records();
 }
 
+// Release 0.4.0, which stored no `inode_hash`, overwrote a version with that of its duplicate. Only an ingest with
+// --batch-id stores the duplicate of a remembered batch.
+bool may_hide_duplicate(const FileVersion& version) {
+  const bool has_generated_id = version.ingest_id.size() == generate_random_id().size() &&
+                                version.ingest_id.find_first_not_of("0123456789abcdef") == std::string::npos;
+  return version.inode_hash == 0 && !is_object_url(version.path) && !version.is_appended && !has_generated_id;
+}
+
 }  // namespace
 
 bool StoredPrefix::is_removed() const {
@@ -94,7 +103,7 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
     prefix.removed_ranges.emplace_back(0, record_count);
     prefix.is_removal_exact = false;
   }
-  prefix.is_removal_exact &= !is_unverified;
+  prefix.is_removal_exact &= !is_unverified && (registry.has_replaced_ingest() || !may_hide_duplicate(prefix.version));
   prefix.may_be_of_other_file = is_unverified || !may_continue_stored_file(file, matches, registry);
   return prefix;
 }

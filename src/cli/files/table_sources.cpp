@@ -57,45 +57,81 @@ ColumnRanges read_column_ranges(const TrackedFile& file, const RegistryView& reg
   return ranges;
 }
 
-// Returns those of `files` that may have a record of `source`, a stored file that their table has removed from their
-// partition. Unless its statistics decide, it must still exist.
-std::vector<const TrackedFile*> select_overlapping_files(std::vector<const TrackedFile*> files,
-                                                         const FileVersion& source, const RegistryView& registry,
-                                                         const InputOptions& options) {
-  if (files.empty()) return files;
-  const ColumnRanges ranges = read_column_ranges(files.front()->make_sibling(source.path), registry);
-  std::erase_if(files, [&](const TrackedFile* file) { return !may_share_rows(file->input.column_ranges, ranges); });
-  if (files.empty()) return files;
-  InputFile input = files.front()->input;
-  input.path = input.canonical_path = source.path;
-  TrackedFile stored_file(std::move(input), files.front()->is_retraction());
-  if (!stored_file.status) return files;
-  const uint32_t count = std::min(source.added_column_count, files.front()->records.added_column_count);
-  stored_file.input.size = stored_file.status->size;
-  stored_file.records = {.added_column_count = count,
-                         .word_count = files.front()->get_records(count).word_count,
-                         .count = source.record_count,
-                         .first_checksum = source.first_record_checksum};
-  // A large source is compared in several passes.
-  constexpr uint64_t kPassRecordCount = 1 << 21;
-  const uint64_t pass_count = divide_rounding_up(source.record_count, kPassRecordCount);
-  std::vector<const TrackedFile*> overlapping_files;
-  for (uint64_t pass = 0; pass < pass_count; ++pass) {
-    std::set<uint64_t> checksums;
-    try {
-      checksums = select_checksums(stored_file, source.record_count, options,
-                                   [&](uint64_t checksum) { return checksum % pass_count == pass; });
-    } catch (const Error&) {
-      return files;
-    }
-    const auto is_stored = [&](uint64_t checksum) { return checksums.contains(checksum); };
-    for (const TrackedFile* file : files) {
-      if (!select_checksums(file->make_view(count), file->records.count, options, is_stored).empty())
-        overlapping_files.push_back(file);
+// Compares files with the stored files that their table has removed from their partition. It reads each file once per
+// kPassRecordCount records of those.
+class SourceComparison {
+ public:
+  // Adds the files that may have a record of a source to `matching_files`.
+  SourceComparison(std::set<const TrackedFile*>& matching_files, const InputOptions& options)
+      : matching_files_(matching_files), options_(options) {}
+
+  // Unless the statistics of `source` decide, it must still exist.
+  void add_source(std::vector<const TrackedFile*> files, const FileVersion& source, const RegistryView& registry) {
+    if (files.empty()) return;
+    const ColumnRanges ranges = read_column_ranges(files.front()->make_sibling(source.path), registry);
+    std::erase_if(files, [&](const TrackedFile* file) { return !may_share_rows(file->input.column_ranges, ranges); });
+    if (files.empty()) return;
+    InputFile input = files.front()->input;
+    input.path = input.canonical_path = source.path;
+    TrackedFile stored_file(std::move(input), files.front()->is_retraction());
+    if (!stored_file.status) return matching_files_.insert_range(files);
+    const uint32_t count = std::min(source.added_column_count, files.front()->records.added_column_count);
+    stored_file.input.size = stored_file.status->size;
+    stored_file.records = {.added_column_count = count,
+                           .word_count = files.front()->get_records(count).word_count,
+                           .count = source.record_count,
+                           .first_checksum = source.first_record_checksum};
+    const uint64_t pass_count = divide_rounding_up(source.record_count, kPassRecordCount);
+    for (uint64_t pass = 0; pass < pass_count; ++pass) {
+      if (pending_count_ + source.record_count / pass_count > kPassRecordCount) compare_pending_parts();
+      try {
+        parts_.emplace_back(count, files,
+                            select_checksums(stored_file, source.record_count, options_,
+                                             [&](uint64_t checksum) { return checksum % pass_count == pass; }));
+      } catch (const Error&) {
+        return matching_files_.insert_range(files);
+      }
+      pending_count_ += parts_.back().checksums.size() + files.size();
     }
   }
-  return overlapping_files;
-}
+
+  // Must follow the last add_source.
+  void compare_pending_parts() {
+    std::set<std::pair<const TrackedFile*, uint32_t>> views;
+    std::vector<uint64_t> checksums;
+    for (const SourcePart& part : parts_) {
+      checksums.append_range(part.checksums);
+      for (const TrackedFile* file : part.files) views.emplace(file, part.added_column_count);
+    }
+    std::ranges::sort(checksums);
+    const auto is_stored = [&](uint64_t checksum) { return std::ranges::binary_search(checksums, checksum); };
+    for (const auto& [file, count] : views) {
+      const std::set<uint64_t> shared =
+          select_checksums(file->make_view(count), file->records.count, options_, is_stored);
+      const auto is_source = [&](const SourcePart& part) {
+        return std::ranges::contains(part.files, file) &&
+               std::ranges::any_of(part.checksums, [&](uint64_t checksum) { return shared.contains(checksum); });
+      };
+      if (!shared.empty() && std::ranges::any_of(parts_, is_source)) matching_files_.insert(file);
+    }
+    parts_.clear();
+    pending_count_ = 0;
+  }
+
+ private:
+  static constexpr uint64_t kPassRecordCount = 1 << 21;
+
+  struct SourcePart {
+    uint32_t added_column_count = 0;
+    std::vector<const TrackedFile*> files;
+    std::set<uint64_t> checksums;
+  };
+
+  std::set<const TrackedFile*>& matching_files_;
+  const InputOptions& options_;
+  std::vector<SourcePart> parts_;
+  uint64_t pending_count_ = 0;  // Of the files and checksums in `parts_`.
+};
 
 // Counts the current files in the directory of `file` that were stored or skipped, by the checksum of their records.
 std::map<uint64_t, size_t> count_known_siblings(const TrackedFile& file, RegistryView& registry) {
@@ -137,14 +173,16 @@ std::set<const TrackedFile*> find_files_with_stored_sources(std::span<const Trac
     for (const TrackedFile* file : partition_files) {
       if (versions.lower_bound(file->input.provenance.source_count) != versions.begin()) matching_files.insert(file);
     }
+    SourceComparison comparison(matching_files, options);
     for (const auto& [index, source] : undescribed_versions) {
       std::vector<const TrackedFile*> later_files;
       std::ranges::copy_if(partition_files, std::back_inserter(later_files), [&](const TrackedFile* file) {
         return index < file->input.provenance.undescribed_count && !matching_files.contains(file) &&
                file->records.count > 0 && !may_have_live_records(find_path_version(*file, registry));
       });
-      matching_files.insert_range(select_overlapping_files(std::move(later_files), source, registry, options));
+      comparison.add_source(std::move(later_files), source, registry);
     }
+    comparison.compare_pending_parts();
   }
   return matching_files;
 }
@@ -175,6 +213,13 @@ std::vector<RegistryEntry> list_range_entries(std::span<const TrackedFile> files
           std::array{name_hash, std::bit_cast<uint64_t>(min), std::bit_cast<uint64_t>(max)});
     entries.push_back({make_range_key(file), std::move(version)});
   }
+  return entries;
+}
+
+std::vector<RegistryEntry> list_missing_range_entries(std::span<const TrackedFile> files, RegistryView& registry) {
+  std::vector<RegistryEntry> entries = list_range_entries(files);
+  registry.fetch_entries(std::vector(std::from_range, entries | std::views::transform(&RegistryEntry::key)));
+  std::erase_if(entries, [&](const RegistryEntry& entry) { return registry.find_entry(entry.key) != nullptr; });
   return entries;
 }
 
