@@ -1,13 +1,17 @@
 """Open bugs of jobs and their plans."""
 
-import numpy as np
-import pyarrow as pa
 import pytest
 from support.commands import read_log, try_job, try_jobs
-from support.disks import limit_free_space, mount_small_disks
 from support.links import ingest_links
 from support.open_bugs import mark_open_bug, raise_as_bug
-from test_statistics_disk_space import build_jobs, run_beside_other_summaries, run_unselective_jobs, start_with_records
+from test_round_budget import start_with_probed_sort_input
+from test_statistics_disk_space import (
+    build_jobs,
+    run_beside_other_summaries,
+    run_many_percentiles,
+    run_unselective_jobs,
+    start_with_records,
+)
 
 
 @mark_open_bug("`compact --net` drops the devices whose links are all down")
@@ -47,14 +51,7 @@ def test_the_summaries_of_several_plans_fit_the_disks(start_cluster):
 
 @mark_open_bug("only a sort's sample shows whether it needs a size probe")
 def test_the_plan_of_a_sort_includes_its_probe(start_cluster):
-    cluster = start_cluster(memory="128MiB")
-    mount_small_disks(cluster, cluster.list_process_ids("worker"), "96m")
-    random, row_count = np.random.default_rng(1), 500_000
-    columns = {f"run_{index}": np.repeat(random.integers(0, 2**63, 10), row_count // 10) for index in range(12)}
-    columns["key"] = np.repeat(random.integers(0, 2**24, row_count // 64 + 1), 64)[:row_count]
-    cluster.ingest_files("t", [cluster.write_table(pa.table(columns))])
-    cluster.wait_until_healthy()
-    limit_free_space(cluster, 12_000_000)
+    cluster = start_with_probed_sort_input(start_cluster)
     jobs = [{"name": "sorted", "kind": "sort", "dataset": "t", "key": ["key"]}]
     (plan,) = cluster.run_json("plan", cluster.write_json({"jobs": jobs}))["jobs"]
     (report,) = cluster.run_batch(jobs)["jobs"]
@@ -62,17 +59,8 @@ def test_the_plan_of_a_sort_includes_its_probe(start_cluster):
         assert report["rounds"]["used"] <= plan["rounds"]["planned"]
 
 
-@pytest.mark.parametrize(
-    "round_budget",
-    [
-        pytest.param(1, marks=mark_open_bug("a series without a sample counts as 0 bytes of its group")),
-        pytest.param(2, marks=mark_open_bug("the disk check sums the shuffles of groups that run in turns")),
-    ],
-)
-def test_many_filtered_percentiles_take_turns(start_cluster, round_budget):
-    cluster = start_with_records(start_cluster, "64MiB")
-    job = {"kind": "percentiles", "dataset": "t", "column": "flow", "percentiles": [50], "rounds": round_budget}
-    jobs = [job | {"name": f"job{index}", "where": f"bytes != {41 + index}"} for index in range(40)]
-    reports = try_jobs(cluster, jobs, stall_timeout_seconds=10)
+@mark_open_bug("a series without a sample counts as 0 bytes of its group")
+def test_many_filtered_percentiles_of_one_round_take_turns(start_cluster):
+    _, reports = run_many_percentiles(start_with_records(start_cluster, "64MiB"), 1)
     with raise_as_bug():
         assert {report["error"] for report in reports.values()} == {None}

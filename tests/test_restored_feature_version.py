@@ -1,8 +1,10 @@
 """A restore lowers the feature version, whichever clients still run. A recovery keeps it."""
 
-from support.cluster import wait_until
+from support.cluster import TERCET_PROGRAM, wait_until
 from support.storage import generate_rows, ingest_rows
-from test_open_operations_finds import NEXT_PROGRAM, copy_directory, restore_directory
+from test_open_operations_finds import copy_directory, restore_directory
+
+NEXT_PROGRAM = TERCET_PROGRAM.parents[1] / "next/bin/tercet"
 
 
 def test_follower_does_not_finalize_a_restored_cluster(start_cluster):

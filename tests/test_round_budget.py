@@ -118,7 +118,8 @@ def test_jobs_succeed_after_a_failover_that_discards_their_cancellation(start_cl
     assert [report["result"]["record_count"] for report in reports] == [5_000] * len(jobs)
 
 
-def test_a_sort_with_a_probe_uses_at_most_its_planned_rounds(start_cluster):
+def start_with_probed_sort_input(start_cluster):
+    """Return a cluster on which the sort of dataset `t` by `key` needs a size probe."""
     cluster = start_cluster(memory="128MiB")
     mount_small_disks(cluster, cluster.list_process_ids("worker"), "96m")
     random, row_count = np.random.default_rng(1), 500_000
@@ -127,6 +128,11 @@ def test_a_sort_with_a_probe_uses_at_most_its_planned_rounds(start_cluster):
     cluster.ingest_files("t", [cluster.write_table(pa.table(columns))])
     cluster.wait_until_healthy()
     limit_free_space(cluster, 12_000_000)
+    return cluster
+
+
+def test_a_sort_with_a_probe_uses_at_most_its_planned_rounds(start_cluster):
+    cluster = start_with_probed_sort_input(start_cluster)
     (report,) = cluster.run_batch([{"name": "sorted", "kind": "sort", "dataset": "t", "key": ["key"]}])["jobs"]
     assert [entry["name"] for entry in report["round_details"]] == ["sample", "probe", "route"]
     assert report["rounds"]["planned"] == 3

@@ -103,3 +103,19 @@ def test_a_large_batch_keeps_the_summaries_of_another_dataset(start_cluster):
     cluster = start_with_records(start_cluster, "64MiB")
     assert run_beside_other_summaries(cluster, build_jobs("distinct", 60))
     assert "No space left" not in read_log(cluster)
+
+
+def run_many_percentiles(cluster, round_budget):
+    """Run 40 jobs whose shuffles together exceed the free space. Return them and their reports."""
+    job = {"kind": "percentiles", "dataset": "t", "column": "flow", "percentiles": [50], "rounds": round_budget}
+    jobs = [job | {"name": f"job{index}", "where": f"bytes != {41 + index}"} for index in range(40)]
+    return jobs, try_jobs(cluster, jobs, stall_timeout_seconds=10)
+
+
+def test_percentiles_that_take_turns_are_not_refused_together(start_cluster):
+    cluster = start_with_records(start_cluster, "64MiB")
+    jobs, reports = run_many_percentiles(cluster, 2)
+    assert {report["error"] for report in reports.values()} == {None}
+    expected_reports = try_jobs(cluster, [job | {"rounds": 3} for job in jobs])
+    for name, report in reports.items():
+        assert report["result"] == expected_reports[name]["result"]

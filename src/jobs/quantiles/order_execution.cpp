@@ -59,6 +59,7 @@ std::vector<size_t> OrderExecution::divide_series() const {
 }
 
 std::optional<StageId> OrderExecution::scan_records() {
+  fail_oversized_series();
   const auto layouts = states_ | std::views::transform(&SeriesState::layout) | std::ranges::to<std::vector>();
   const std::optional<StageId> scan = define_scan(layouts, std::nullopt);
   if (scan && count_buckets(std::vector(states_.size(), *scan))) gather_buckets(*scan);
@@ -214,7 +215,6 @@ void OrderExecution::choose_layouts(const std::vector<bool>& is_sampled) {
     if (is_sampled[index]) add_run(work, {*scan, index, 0, 1}, plan_.sample_size);
   }
   auto run = work.runs.begin();
-  std::multimap<double, uint32_t> series_by_shuffle_bytes;
   for (const Bytes& report : run_round("sample", work, true, {&*scan, 1}).value_or(std::vector<Bytes>{})) {
     for (SeriesSample& sample : decode_message<std::vector<SeriesSample>>(report)) {
       const uint32_t index = (run++)->first.series_index;
@@ -222,13 +222,16 @@ void OrderExecution::choose_layouts(const std::vector<bool>& is_sampled) {
       states_[index].spooled_share = static_cast<double>(sample.spooled_row_count) / plan_.sample_size;
       if (plan_.series[index].method != kRoute) continue;
       const double sample_bytes = static_cast<double>(sample.min_bit_count) / 8;
-      series_by_shuffle_bytes.emplace(sample_bytes * kSampleInterval / std::min(rate, 1.0), index);
+      states_[index].min_shuffle_bytes = sample_bytes * kSampleInterval / std::min(rate, 1.0);
     }
   }
-  fail_oversized_series(series_by_shuffle_bytes);
 }
 
-void OrderExecution::fail_oversized_series(const std::multimap<double, uint32_t>& series_by_shuffle_bytes) {
+void OrderExecution::fail_oversized_series() {
+  std::multimap<double, uint32_t> series_by_shuffle_bytes;
+  for (const auto& [index, state] : std::views::enumerate(states_)) {
+    if (state.min_shuffle_bytes) series_by_shuffle_bytes.emplace(*state.min_shuffle_bytes, index);
+  }
   constexpr const char* kAdvice = "with rounds=3, percentiles need no full shuffle";
   auto free_bytes = static_cast<double>(plan_.cluster.total_free_disk_bytes);
   for (const auto& [shuffle_bytes, index] : series_by_shuffle_bytes) {

@@ -24,8 +24,9 @@ class OrderExecution {
   struct SeriesState {
     BucketLayout layout;  // Empty if the series is not scanned.
     std::vector<BucketCount> counts;
-    std::vector<Boundary> results;  // Per percentile: the smallest value so far that reaches its rank.
-    double spooled_share = 1;       // Of the dataset's records, by the sample.
+    std::vector<Boundary> results;            // Per percentile: the smallest value so far that reaches its rank.
+    double spooled_share = 1;                 // Of the dataset's records, by the sample.
+    std::optional<double> min_shuffle_bytes;  // Of a kRoute series, from its sample.
   };
 
   void run_divided_job();
@@ -49,7 +50,7 @@ class OrderExecution {
                                               std::span<const StageId> final_inputs);
   void choose_layouts(const std::vector<bool>& is_sampled);
   // Only the sample shows how many records pass a filter. The smallest series keep their share of the scan.
-  void fail_oversized_series(const std::multimap<double, uint32_t>& series_by_shuffle_bytes);
+  void fail_oversized_series();
   // `scans` has one entry per series. Returns false if the round's jobs have ended.
   bool count_buckets(std::span<const StageId> scans);
   bool merge_reports(const std::optional<std::vector<Bytes>>& reports);

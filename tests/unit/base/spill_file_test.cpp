@@ -67,7 +67,7 @@ TEST(SpillFileTest, ExtentsAreDividedAmongFileSystems) {
     Bytes actual(expected.size());
     file.read_at(0, actual);
     ASSERT_EQ(actual, expected) << seed;
-    for (const File& raw_file : raw_files) EXPECT_NEAR(raw_file.get_size(), kSize / 2, kMiB) << seed;
+    for (const File& raw_file : raw_files) EXPECT_NEAR(raw_file.get_size(), kSize / 2.0, kMiB) << seed;
   }
 }
 
