@@ -8,7 +8,6 @@
 
 **Fix.** A leader that starts below feature version 7 reads each dataset's index in the background, and writes the missing keys.
 
-**Cost.** One read of the index per leader until `cluster finalize`. An undo that was forgotten before that read stays forgotten, as does one whose leader
-ends between the finalization and the end of the read.
+**Cost.** One read of the index per leader until `cluster finalize`. An undo that was forgotten before that read stays forgotten.
 
 **Test.** `test_the_files_of_the_previous_release_grow[forgotten]` in `tests/test_upgrade_registry.py`.

@@ -1,5 +1,8 @@
 """The file registry that release 0.4.0 stored keeps its meaning."""
 
+import contextlib
+import subprocess
+
 import pytest
 from support.cluster import Cluster
 from support.open_bugs import mark_open_bug, raise_as_bug
@@ -70,6 +73,38 @@ def test_a_grown_file_follows_a_removal_that_cannot_be_of_a_duplicate(cluster):
         spool.write_file("log.csv", [1, 2, 3, 4])
         spool.run_ingest(*options)
         assert read_net_values(spool) == [1, 2, 3, 4], dataset
+
+
+def test_a_retraction_after_an_added_column_is_noticed(cluster):
+    spool = make_spool(cluster, "extended_and_retracted")
+    status, output = try_store_file(spool, "log.csv", [1, 2, 3, 4])
+    assert status == 2
+    assert CONDITIONAL_REMEDY in output
+    spool.run_ingest("--batch-id", "whole")
+    for dataset in ("extended_and_retracted", "extended"):
+        spool = spool if dataset == spool.dataset else make_spool(cluster, dataset)
+        store_file(spool, "log.csv", range(1, 6))
+        assert read_net_values(spool) == [1, 2, 3, 4, 5]
+
+
+def test_finalize_waits_until_the_earlier_undos_are_recorded(request, tmp_path):
+    cluster = Cluster(tmp_path)
+    request.addfinalizer(cluster.close_cluster)
+    extract_archive(cluster, get_archive_path("0.4.0"))
+    cluster.set_failpoint("registry.before_undo_scan", "error")
+    cluster.run_command("cluster", "up")
+    cluster.wait_until_healthy()
+    process = cluster.start_command("cluster", "finalize")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(timeout=8)
+    assert not cluster.run_json("cluster", "status")["is_finalized"]
+    cluster.clear_failpoints()
+    cluster.finish_command(process, expected_status=None)  # On a slow host, its timeout can have passed.
+    cluster.run_command("cluster", "finalize")
+    cluster.run_command("cluster", "stop", "coordinator-0")
+    cluster.start_process("coordinator-0")
+    forget_ingests(cluster, "undone")
+    assert try_store_file(make_spool(cluster, "undone"), "log.csv", [1, 2, 3, 4])[0] == 2
 
 
 @mark_open_bug("release 0.4.0 overwrote the version of a file with that of its duplicate")

@@ -58,7 +58,7 @@ struct StorageService::State {
     add_dataset_operations(http_server, catalog, runner, operations);
     add_table_routes(http_server, tables);
     start_token_service(http_server, rpc_server, catalog);
-    start_upgrade_service(config, membership, catalog, http_server);
+    start_upgrade_service(config, membership, catalog, http_server, [this] { ingest.wait_for_undo_scan(); });
     scheduling_thread = std::jthread(std::bind_front(&State::run_scheduling_loop, this));
   }
 

@@ -65,7 +65,8 @@ std::set<std::string> list_other_versions(const ProcessConfig& config, const Mem
 }
 
 // Returns whether it has raised the feature version.
-bool finalize_upgrade(const ProcessConfig& config, const Membership& membership, CatalogService& catalog) {
+bool finalize_upgrade(const ProcessConfig& config, const Membership& membership, CatalogService& catalog,
+                      const std::function<void()>& wait_for_migrations) {
   if (const std::set<std::string> others = list_other_versions(config, membership); !others.empty()) {
     const std::vector listed(std::from_range, others | std::views::take(kMaxListedProcessCount));
     throw_error(ErrorCode::kConflict,
@@ -74,6 +75,8 @@ bool finalize_upgrade(const ProcessConfig& config, const Membership& membership,
                 kProgramVersion.release, boost::join(listed, ", "),
                 others.size() > listed.size() ? format_text(" ({} processes in all)", others.size()) : "");
   }
+  catalog.lock_for_serving();  // Its error names the cause if the leader does not serve.
+  wait_for_migrations();
   Lock lock = catalog.lock_for_serving();
   const bool is_changed = catalog.get_catalog().feature_version < kProgramVersion.feature_version;
   catalog.raise_feature_version(lock, kProgramVersion.feature_version);
@@ -97,7 +100,7 @@ void finalize_new_cluster(const ProcessConfig& config, const Membership& members
   for (; is_new_cluster_unfinalized(catalog); std::this_thread::sleep_for(kRetryInterval)) {
     try {
       catalog.lock_for_serving();
-      if (is_new_cluster_unfinalized(catalog)) finalize_upgrade(config, membership, catalog);
+      if (is_new_cluster_unfinalized(catalog)) finalize_upgrade(config, membership, catalog, [] {});
     } catch (const Error& error) {
       spdlog::debug("cluster_not_finalized error={:?}", std::string_view(error.what()));
     }
@@ -107,9 +110,9 @@ void finalize_new_cluster(const ProcessConfig& config, const Membership& members
 }  // namespace
 
 void start_upgrade_service(const ProcessConfig& config, const Membership& membership, CatalogService& catalog,
-                           HttpServer& server) {
-  server.add_json_route("POST", "/v1/finalize", [&](const HttpRequest& request, const Json&) {
-    const bool is_changed = finalize_upgrade(config, membership, catalog);
+                           HttpServer& server, const std::function<void()>& wait_for_migrations) {
+  server.add_json_route("POST", "/v1/finalize", [&, wait_for_migrations](const HttpRequest& request, const Json&) {
+    const bool is_changed = finalize_upgrade(config, membership, catalog, wait_for_migrations);
     log_audit_event(request.caller.token_name, "cluster.finalize", std::string(kProgramVersion.release));
     return Json{{"version", kProgramVersion.release},
                 {"feature_version", kProgramVersion.feature_version},

@@ -30,6 +30,8 @@ INEXACT_HISTORIES = {
     "undone_duplicate": ["store", "store", "undo"],
     "retracted_duplicate": ["store", "store", "retract"],
     "retracted_in_parts": ["store", "retract_first", "retract_end"],
+    "extended": ["store", "extend"],
+    "extended_and_retracted": ["store", "extend", "retract"],
 }
 
 
@@ -68,6 +70,8 @@ def fill_cluster(cluster, input_directory):
             path.write_text({"first": "n\n1\n", "start": "n\n1\n2\n", "end": "n\n2\n3\n", "": "n\n1\n2\n3\n"}[part])
             if action == "undo":
                 cluster.run_command("dataset", "undo", dataset, index - 1)
+            elif action == "extend":
+                cluster.run_command("dataset", "add-column", dataset, "site", "--type", "u32", "--default", "0")
             else:
                 options = {"append": ["--skip-stored"], "retract": ["--retract"]}.get(action, [])
                 cluster.run_command("ingest", dataset, path, "--batch-id", index, *options)

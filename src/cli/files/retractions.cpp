@@ -275,6 +275,11 @@ std::vector<std::string> list_all_retraction_ids(const FileVersion& version, con
   return ingest_ids;
 }
 
+bool is_retracted_by_previous_release(const FileVersion& version, const RegistryView& registry) {
+  const FileVersion* retraction = find_last_retraction({version.record_count, version.checksum}, registry);
+  return retraction != nullptr && retraction->record_count == 0;
+}
+
 VersionEvents RetractionAttributor::attribute_events(const FileVersion& version) {
   VersionEvents attributed;
   const auto list_later_events = [&](RecordDigest digest) {

@@ -15,7 +15,7 @@ std::vector<RegistryKey> list_retraction_keys(const FileRecords& records);
 RegistryKey make_retraction_count_key();
 uint64_t count_retraction_files(const RegistryView& registry);
 
-// Fetches what the next four declarations need to know about `versions`.
+// Fetches what the next five declarations need to know about `versions`.
 void fetch_retractions(std::span<const FileVersion> versions, RegistryView& registry);
 // Returns the IDs of the ingests that have cancelled exactly the records of `version`, which were not stored since.
 std::vector<std::string> list_retraction_ids(const FileVersion& version, const RegistryView& registry);
@@ -24,6 +24,8 @@ std::vector<std::string> list_all_retraction_ids(const FileVersion& version, con
 inline bool is_retracted(const FileVersion& version, const RegistryView& registry) {
   return !list_retraction_ids(version, registry).empty();
 }
+// Returns whether the last event of `version` is a retraction that release 0.4.0 stored.
+bool is_retracted_by_previous_release(const FileVersion& version, const RegistryView& registry);
 
 // What has changed exactly the records of one version, and was not undone.
 struct VersionEvents {

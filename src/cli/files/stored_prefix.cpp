@@ -56,7 +56,23 @@ bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version,
   return has_enough_records();
 }
 
-// Release 0.4.0, which stored no `inode_hash`, overwrote a version with that of its duplicate. Only an ingest with
+// Release 0.4.0, which stored no `inode_hash`, recorded a retraction only with the columns of its own time.
+bool is_retracted_with_added_columns(const TrackedFile& file, const FileVersion& version, RegistryView& registry,
+                                     const InputOptions& options) {
+  if (version.inode_hash != 0) return false;
+  for (uint32_t count = version.added_column_count + 1; count <= file.records.added_column_count; ++count) {
+    PrefixChecksums checksums = {{version.record_count, 0}};
+    compute_prefix_checksums(file.make_view(count), options, checksums);
+    const FileVersion view{.added_column_count = count,
+                           .record_count = version.record_count,
+                           .checksum = checksums.at(version.record_count)};
+    fetch_retractions({&view, 1}, registry);
+    if (is_retracted_by_previous_release(view, registry)) return true;
+  }
+  return false;
+}
+
+// Release 0.4.0 overwrote a version with that of its duplicate. Only an ingest with
 // --batch-id stores the duplicate of a remembered batch.
 bool may_hide_duplicate(const FileVersion& version) {
   const bool has_generated_id = version.ingest_id.size() == generate_random_id().size() &&
@@ -72,7 +88,7 @@ bool StoredPrefix::is_removed() const {
 }
 
 StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
-                                    std::span<const RegistryMatch> matches, const RegistryView& registry,
+                                    std::span<const RegistryMatch> matches, RegistryView& registry,
                                     RetractionIndex& retractions, const InputOptions& options) {
   const std::set<uint64_t> matched_checksums(std::from_range, matches | std::views::transform([](const auto& match) {
                                                                 return match.version.value().checksum;
@@ -99,7 +115,8 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
   const uint64_t record_count = prefix.version.record_count;
   prefix.removed_ranges = counts.list_removed_ranges(record_count);
   if (prefix.removed_ranges.empty() &&
-      may_be_retracted(file, *first_version, prefix.version, counts, retractions, options)) {
+      (may_be_retracted(file, *first_version, prefix.version, counts, retractions, options) ||
+       is_retracted_with_added_columns(file, prefix.version, registry, options))) {
     prefix.removed_ranges.emplace_back(0, record_count);
     prefix.is_removal_exact = false;
   }

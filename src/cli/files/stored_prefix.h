@@ -21,7 +21,7 @@ struct StoredPrefix {
 // `matches` are the result of list_stored_prefixes for `predecessors`, whose retractions must be fetched. They are not
 // empty.
 StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
-                                    std::span<const RegistryMatch> matches, const RegistryView& registry,
+                                    std::span<const RegistryMatch> matches, RegistryView& registry,
                                     RetractionIndex& retractions, const InputOptions& options);
 
 // Requires that the dataset has all records of `prefix`, and that they are those of `file`.

@@ -15,6 +15,7 @@ class IngestService {
                 DatasetOperations& operations, ClusterActivity& activity, HttpServer& server);
 
   void collect_metrics(MetricsPage& page) { metrics_.collect_metrics(page); }
+  void wait_for_undo_scan() const { registry_.wait_for_undo_scan(); }
 
  private:
   // Whether a committed ingest's records can be read.

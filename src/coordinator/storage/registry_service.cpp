@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/failpoint.h"
 #include "base/memory_cap.h"
 #include "base/parallel.h"
 #include "coordinator/storage/ingest_rules.h"
@@ -145,6 +146,7 @@ void RegistryService::record_earlier_undos(const std::stop_token& stop_token) {
     for (auto entry = next_hashes.begin(); entry != next_hashes.end() && !stop_token.stop_requested();) {
       auto& [name, hash] = *entry;
       try {
+        evaluate_failpoint("registry.before_undo_scan");
         hash = record_shard_undos(name, hash);
         if (hash == 0) entry = next_hashes.erase(entry);
       } catch (const std::exception& error) {
@@ -153,6 +155,13 @@ void RegistryService::record_earlier_undos(const std::stop_token& stop_token) {
       }
     }
   } while (!next_hashes.empty() && sleep_unless_stopped(500ms, stop_token));
+}
+
+void RegistryService::wait_for_undo_scan() const {
+  if (undo_scan_end_.wait_for(5s) == std::future_status::ready) return;
+  throw Error(ErrorCode::kUnavailable,
+              "the upgrade cannot be finalized until the leader has read each dataset's ingest index; start any "
+              "workers that are down, or drop a dataset whose index is lost, and repeat the command");
 }
 
 EmptyMessage RegistryService::write_entries(const WriteRegistryRequest& request) {

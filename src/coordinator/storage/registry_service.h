@@ -1,6 +1,8 @@
 // The leader's side of catalog/file_registry.h.
 #pragma once
 
+#include <future>
+
 #include "coordinator/storage/ingest_index.h"
 
 namespace tercet {
@@ -12,6 +14,8 @@ class RegistryService {
   ReadRegistryRequest::Response read_entries(const ReadRegistryRequest& request);
   ListUntrackedIngestsRequest::Response list_untracked_ingests(const ListUntrackedIngestsRequest& request);
   EmptyMessage write_entries(const WriteRegistryRequest& request);
+  // Waits for the end of record_earlier_undos, and throws kUnavailable after a timeout.
+  void wait_for_undo_scan() const;
 
  private:
   // Release 0.4.0 wrote no make_undo_key, so the undo of an ingest would be forgotten with it. A leader that starts
@@ -22,7 +26,12 @@ class RegistryService {
 
   CatalogService& catalog_;
   IngestIndex& index_;
-  std::jthread undo_thread_{std::bind_front(&RegistryService::record_earlier_undos, this)};
+  std::promise<void> undo_scan_promise_;
+  const std::shared_future<void> undo_scan_end_ = undo_scan_promise_.get_future();
+  std::jthread undo_thread_{[this](const std::stop_token& stop_token) {
+    record_earlier_undos(stop_token);
+    if (!stop_token.stop_requested()) undo_scan_promise_.set_value();
+  }};
 };
 
 }  // namespace tercet
