@@ -275,6 +275,21 @@ def test_a_machine_that_missed_a_publication_drops_its_earlier_export(local_nigh
         assert not old_path.exists()
 
 
+def test_a_repair_updates_a_machine_that_missed_a_publication(local_night):
+    cluster, night = local_night.cluster, local_night
+    command = night.make_command({"sorted": SORT})
+    cluster.run_command(*command)
+    old_path = night.list_paths("sorted")[0]
+    cluster.kill_process(night.read_manifest("sorted")["parts"][0]["machine"].replace("worker", "exporter"))
+    cluster.run_command(*command[:2], "--run-id", "later", *night.options)
+    night.exporter_stack.close()
+    cluster.run_command("cluster", "up")
+    with run_exporters_in(cluster, night.root):
+        cluster.run_command("batch", "repair", "later", *night.options)
+        assert not old_path.exists()
+        night.check_exports(["sorted"], batch_id="later")
+
+
 @pytest.mark.parametrize("option, value", [("format", "csv"), ("addresses", "text")])
 def test_a_second_rerun_keeps_the_options(night, option, value):
     night.cluster.run_command(*night.make_command({"sorted": SORT}), f"--{option}", value)
