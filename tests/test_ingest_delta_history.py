@@ -330,27 +330,6 @@ def test_a_table_that_was_created_again_replaces_its_batch(table):
     assert table.read_values() == [1, 9]
 
 
-@pytest.mark.parametrize("is_moved", [False, True])
-def test_the_statistics_of_a_skipped_file_are_kept(table, is_moved):
-    statistics = format_statistics(0, 99)
-    table.write_commit({"a": range(100)}, **({"stats": statistics} if is_moved else {}))
-    table.store_new()
-    if is_moved:
-        table.directory = table.directory.rename(table.cluster.create_path())
-    else:  # As for a file of release 0.4.0, the registry has no statistics.
-        table.version = -1
-        table.write_commit({"a": range(100)}, stats=statistics)
-    assert table.store_new() == (0, 1)
-    table.write_commit(removed=["a"])
-    table.write_checkpoint()
-    table.expire_commits(1)
-    (table.directory / "a").unlink()
-    table.write_commit({"b": range(500, 510)}, stats=format_statistics(500, 509))
-    assert table.store_new()[0] == 10
-    table.write_commit({"c": [50, 600]}, stats=format_statistics(50, 600))
-    assert REFUSAL in table.get_error("--skip-stored")
-
-
 def test_the_comparison_with_many_deleted_files_reads_each_new_file_once(table):
     file_count, row_count = 100, 2000
 

@@ -417,10 +417,9 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
   };
   FilesByPath unchanged_files;
   const auto unchanged = std::ranges::stable_partition(files, std::not_fn(is_unchanged));
-  std::vector<RegistryEntry> range_entries = list_missing_range_entries(unchanged, registry);
   for (TrackedFile& file : unchanged) unchanged_files.emplace(auto(file.input.canonical_path), std::move(file));
   files.erase(unchanged.begin(), unchanged.end());
-  if (files.empty()) return {.entries = std::move(range_entries)};
+  if (files.empty()) return {};
 
   sample_files(files);
   evaluate_failpoint("ingest.before_first_read");
@@ -462,8 +461,6 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
     }
   }
   SkippedFiles skipped = describe_skipped_files(stored_files, registry);
-  skipped.entries.append_range(range_entries);
-  skipped.entries.append_range(list_missing_range_entries(stored_files, registry));
   files = std::move(new_files);
   std::erase_if(files, [&](const TrackedFile& file) {
     return std::ranges::any_of(list_predecessors(file, registry),

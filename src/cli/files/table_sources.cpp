@@ -216,13 +216,6 @@ std::vector<RegistryEntry> list_range_entries(std::span<const TrackedFile> files
   return entries;
 }
 
-std::vector<RegistryEntry> list_missing_range_entries(std::span<const TrackedFile> files, RegistryView& registry) {
-  std::vector<RegistryEntry> entries = list_range_entries(files);
-  registry.fetch_entries(std::vector(std::from_range, entries | std::views::transform(&RegistryEntry::key)));
-  std::erase_if(entries, [&](const RegistryEntry& entry) { return registry.find_entry(entry.key) != nullptr; });
-  return entries;
-}
-
 bool may_have_unknown_sources(const TrackedFile& file, const RegistryView& registry) {
   return file.input.provenance.may_be_rewritten && registry.get_position().created_sequence != 0;
 }

@@ -16,8 +16,6 @@ std::set<const TrackedFile*> find_files_with_stored_sources(std::span<const Trac
 void check_reloaded_copies(std::span<const TrackedFile* const> files, RegistryView& registry);
 // Returns the entries that keep the log's statistics of `files` beyond its cleanup.
 std::vector<RegistryEntry> list_range_entries(std::span<const TrackedFile> files);
-// Returns those that `registry` lacks, since release 0.4.0 stored the files or their table has moved.
-std::vector<RegistryEntry> list_missing_range_entries(std::span<const TrackedFile> files, RegistryView& registry);
 // Returns whether `file` may have rows of any stored file, including one that the log no longer names.
 bool may_have_unknown_sources(const TrackedFile& file, const RegistryView& registry);
 [[noreturn]] void refuse_moved_rows(const TrackedFile& file);
