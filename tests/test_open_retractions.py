@@ -1,4 +1,5 @@
 """Open bugs: a retraction of another file or version refuses a live log. The unmarked cases lack the trigger."""
+# ruff: noqa: F811
 
 import pytest
 from support.open_bugs import mark_open_bug, raise_as_bug
