@@ -62,7 +62,11 @@ def test_wait_says_what_it_waits_for(start_cluster):
     cluster = start_cluster()
     cluster.kill_process("worker-1")
     command = cluster.start_command("cluster", "wait")
-    assert command.stderr.readline() == "Waiting: 1 of 5 processes are not up; worker-1 is down\n"
+    line = command.stderr.readline()
+    if "metadata-0" in line:  # On an overloaded host, etcd can stall. The command reports that and its effects first.
+        while line.startswith("Waiting: ") and not line.startswith("Waiting: 1 of 5"):
+            line = command.stderr.readline()
+    assert line == "Waiting: 1 of 5 processes are not up; worker-1 is down\n"
     cluster.start_process("worker-1")
     cluster.finish_command(command)
 

@@ -1,0 +1,11 @@
+# The test of `cluster wait`'s message failed while etcd did not answer
+
+**Found by** a CI run beside other test suites, at a load average of about 80.
+
+**Symptom.** The first message was "3 of 5 processes are not up; metadata-0 is recovering: etcd has no quorum or does not answer", and not the killed worker's.
+
+**Cause.** The test assumed that its kill is the only fault. etcd stopped answering a second after its start, probably from the host's load.
+
+**Fix.** If the first message names `metadata-0`, the test reads on until one process is down. It expects the same exact text.
+
+**Test.** `cluster: wait_says_what_it_waits_for`
