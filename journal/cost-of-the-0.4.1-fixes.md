@@ -42,4 +42,15 @@ In the three bold rows, the two ranges of seconds do not overlap. The bytes that
 - The full corrected nights have no convincing cause. Every export now hashes its output and [ends with another check](machine-lost-after-its-check.md),
   but so do the other full nights, which are no slower. About half of the difference is that 0.4.0 ran these nights faster than its other full nights.
 
-**Not measured.** Data beyond memory, several machines, distributed exports, buckets, JSON ingest, `--skip-stored`, `--follow`, and the commits after bded4575.
+**Not measured.** Data beyond memory, several machines, distributed exports, buckets, JSON ingest, `--skip-stored`, `--follow`.
+
+## The later fixes
+
+51a2a02a and fe2dcd64 alternated three times on the same kind of machine, with the CSV ingest and `bench.compare` commands above and `--no-check`.
+The incremental nights were not measured again. The nightly batch's difference was not profiled.
+
+| Workload | Samples per commit | 51a2a02a, seconds | fe2dcd64, seconds | Ratio |
+| --- | --- | --- | --- | --- |
+| CSV ingest | 9 | 2.75 (2.56-3.69) | 2.82 (2.72-3.05) | 1.03 |
+| Parquet ingest | 3 | 1.80 (1.70-1.88) | 1.73 (1.72-1.85) | 0.96 |
+| Nightly batch | 9 | 3.76 (3.28-3.94) | 3.96 (3.82-4.34) | **1.05** |
