@@ -6,9 +6,9 @@
 
 **Cause.** The test assumed that its kill is the only fault. etcd stopped answering a second after its start, probably from a stall of the file system: two workers also left temporary files that they had not yet renamed.
 
-**Fix.** If the first message names `metadata-0`, the test reads on until one process is down. It expects the same exact text.
+**Failed attempt.** The test read on if the first message named `metadata-0`. A reviewer (a model) found that it then accepted a false report of that
+process, and could still fail if etcd recovered just before the first message and the coordinator did not.
 
-**Open**, according to a reviewer (a model). The test no longer notices a false report of `metadata-0`. It can still fail if etcd recovers just before
-the first message and the coordinator does not.
+**Fix.** The first message must have the exact text, unless the supervisor's log shows that etcd did not answer. Only then does the test read on until that text appears.
 
 **Test.** `cluster: wait_says_what_it_waits_for`

@@ -61,12 +61,14 @@ def test_an_unknown_option_has_one_prefix(cluster):
 def test_wait_says_what_it_waits_for(start_cluster):
     cluster = start_cluster()
     cluster.kill_process("worker-1")
-    command = cluster.start_command("cluster", "wait")
+    command = cluster.start_command("cluster", "wait", "--timeout", 180)
+    expected_line = "Waiting: 1 of 5 processes are not up; worker-1 is down\n"
     line = command.stderr.readline()
-    if "metadata-0" in line:  # On an overloaded host, etcd can stall. The command reports that and its effects first.
-        while line.startswith("Waiting: ") and not line.startswith("Waiting: 1 of 5"):
+    # On an overloaded host, etcd can stall. Only if its supervisor has logged that may other messages come first.
+    if "etcd has no quorum or does not answer" in (cluster.cluster_directory / "logs/metadata-0.log").read_text():
+        while line.startswith("Waiting: ") and line != expected_line:
             line = command.stderr.readline()
-    assert line == "Waiting: 1 of 5 processes are not up; worker-1 is down\n"
+    assert line == expected_line
     cluster.start_process("worker-1")
     cluster.finish_command(command)
 

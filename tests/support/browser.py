@@ -1,4 +1,4 @@
-"""Headless Chromium, driven through the DevTools protocol on a pair of pipes."""
+"""Chromium, driven through the DevTools protocol on a pair of pipes."""
 
 import json
 import os
@@ -7,7 +7,7 @@ import subprocess
 from support.cluster import wait_until
 
 FLAGS = [
-    *("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--no-proxy-server", "--disable-sync"),
+    *("--disable-gpu", "--disable-quic", "--no-first-run", "--no-proxy-server", "--disable-sync"),
     *("--disable-background-networking", "--disable-component-update", "--remote-debugging-pipe"),
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
 ]
@@ -34,13 +34,14 @@ def import_credentials(home_directory, credentials_directory):
 
 
 class Browser:
-    """One tab of 1280 x 800 pixels."""
+    """One tab of 1280 x 800 pixels. It is headless unless `display` names an X server."""
 
-    def __init__(self, home_directory):
+    def __init__(self, home_directory, display=None):
         flags = [*FLAGS, f"--user-data-dir={home_directory}/profile", *["--no-sandbox"] * (os.geteuid() == 0)]
+        flags += [] if display else ["--headless"]
         self.process = subprocess.Popen(
             ["sh", "-c", 'exec chromium "$@" 3<&0 4>&1 </dev/null >/dev/null 2>&1', "sh", *flags],
-            env={"PATH": os.environ["PATH"], "HOME": str(home_directory)},
+            env={"PATH": os.environ["PATH"], "HOME": str(home_directory), "DISPLAY": display or ""},
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
         )
