@@ -14,6 +14,6 @@ A checkpoint reserves its buffer from the same estimate.
 **Cost.** 32 MiB holds 4.4 MiB of catalog. A catalog that is already larger takes no ingest until the cap is raised or a dataset is dropped.
 A capped leader visits every dataset at each commit.
 
-**Not covered.** The catalog and the running batches are checked separately. Stored output and the file registry's writes are not checked.
+**Not covered.** Stored output and the file registry's writes are not checked.
 
 **Test.** `tests/test_catalog_memory.py`.

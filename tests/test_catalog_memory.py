@@ -2,10 +2,15 @@
 
 import itertools
 import random
+from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import pytest
 from support.cluster import is_sanitized_build, read_process_state, wait_until
 from support.commands import write_text
+from support.storage import DAY_MS
 from test_small_leader import count_leader_starts, parse_required_cap, restart_with_cap
 
 pytestmark = pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build has no memory cap")
@@ -71,3 +76,54 @@ def test_a_catalog_beyond_a_lowered_cap_refuses_a_column_and_can_be_dropped(star
     assert "catalog" in cluster.run_command(*arguments, expected_status=1).stderr
     cluster.run_command("dataset", "drop", "counters")
     assert count_leader_starts(cluster) == 2
+
+
+def write_daily_files(cluster, day_count):
+    directory = cluster.create_path()
+    cluster.run_command("generate", "--output", directory, "--records", 2000, "--links", 10)
+    table = pq.read_table(next((directory / "flows").iterdir()))
+    index, times = table.column_names.index("start_time"), table["start_time"]
+    offsets = (pa.scalar(day * DAY_MS, pa.duration("ms")) for day in range(day_count))
+    return [cluster.write_table(table.set_column(index, "start_time", pc.add(times, offset))) for offset in offsets]
+
+
+def fill_catalog(cluster, dataset_count):
+    """Return the number of datasets of 64 days before the first refusal or restart."""
+    paths = write_daily_files(cluster, 64)
+    for index in range(dataset_count):
+
+        def ingest_file(path, dataset=f"flows_{index}"):
+            return cluster.run_command("ingest", dataset, path, expected_status=None).returncode
+
+        with ThreadPoolExecutor(4) as pool:
+            if any(pool.map(ingest_file, paths)) or count_leader_starts(cluster) > 1:
+                return index
+    return dataset_count
+
+
+def test_daily_flow_ingests_restart_no_capped_leader(start_cluster):
+    cluster = start_cluster(options=["--coordinator-memory", "32MiB"])
+    dataset_count = fill_catalog(cluster, 40)
+    assert count_leader_starts(cluster) == 1, f"after {dataset_count} datasets"
+    assert 16 <= dataset_count < 40
+
+
+def test_large_batches_beside_a_large_catalog_restart_no_capped_leader(start_cluster):
+    cluster = start_cluster(options=["--coordinator-memory", "32MiB"])
+    assert fill_catalog(cluster, 20) == 20
+    job = {"kind": "f2", "dataset": "flows_0", "key": ["src_addr"]}
+    jobs = [job | {"name": f"job-{index}", "where": f"bytes > {index}"} for index in range(500)]
+
+    def ingest_files(paths):  # They cause checkpoints.
+        for path in paths:
+            cluster.run_command("ingest", "later", path)
+
+    with ThreadPoolExecutor(1) as pool:
+        ingests = pool.submit(ingest_files, write_daily_files(cluster, 128))
+        for job_count in itertools.cycle([500, 400, 100]):
+            result = cluster.run_command("run", cluster.write_json({"jobs": jobs[:job_count]}), expected_status=None)
+            assert result.returncode == 0 or (job_count > 100 and parse_required_cap(result.stderr)), result.stderr
+            if job_count == 100 and ingests.done():
+                break
+        ingests.result()
+    assert count_leader_starts(cluster) == 1

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/memory_cap.h"
+#include "coordinator/storage/catalog_log.h"
 #include "rpc/http.h"
 
 namespace tercet {
@@ -46,9 +47,10 @@ uint64_t get_running_batch_bytes() {
   return get_batch_budget().get_limit_bytes() - get_batch_budget().get_available_bytes();
 }
 
-// Returns the memory of the summaries that admission does not evict.
-uint64_t get_kept_summary_bytes() {
-  return retained_batch_bytes + std::min(evictable_batch_bytes.load(), kMinEvictableBytes);
+// Returns the memory of the catalog, and of the batch summaries that admission does not evict.
+uint64_t get_kept_bytes() {
+  return get_reserved_catalog_bytes() + retained_batch_bytes +
+         std::min(evictable_batch_bytes.load(), kMinEvictableBytes);
 }
 
 // A job's plan and output layout copy each table that its terms name.
@@ -129,7 +131,7 @@ void set_ended_batch_memory(uint64_t retained_bytes, uint64_t evictable_bytes) {
 
 uint64_t get_evictable_memory_limit() {
   const uint64_t total_bytes = get_usable_memory_bytes().value_or(UINT64_MAX) / 4 * 3;
-  const uint64_t used_bytes = get_running_batch_bytes() + retained_batch_bytes;
+  const uint64_t used_bytes = get_running_batch_bytes() + get_reserved_catalog_bytes() + retained_batch_bytes;
   return std::max(total_bytes - std::min(total_bytes, used_bytes), kMinEvictableBytes);
 }
 
@@ -138,7 +140,7 @@ void set_batch_evictor(std::function<void()> evict_batches) { batch_evictor = st
 Reservation reserve_batch_memory(uint64_t size) {
   check_batch_memory(size);
   std::unique_lock lock(budget_mutex);
-  const uint64_t total_bytes = get_running_batch_bytes() + get_kept_summary_bytes() + size;
+  const uint64_t total_bytes = get_running_batch_bytes() + get_kept_bytes() + size;
   check_memory_cap(total_bytes + total_bytes / 3, "this batch beside those that are running");
   Reservation reservation(get_batch_budget(), size);
   lock.unlock();
@@ -147,7 +149,7 @@ Reservation reserve_batch_memory(uint64_t size) {
 }
 
 void check_batch_memory(uint64_t size) {
-  size += get_kept_summary_bytes();
+  size += get_kept_bytes();
   check_memory_cap(size + size / 3, "this batch");
 }
 

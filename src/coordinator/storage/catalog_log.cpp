@@ -14,6 +14,10 @@ constexpr size_t kMinLogBytes = 64 * kKiB;
 constexpr size_t kMaxKeyPrefixCount = 32;
 // During a checkpoint or a load, memory holds the catalog, its encoding, the compression buffer and the history.
 constexpr uint64_t kCatalogMemoryFactor = 5;
+// Beside batches, which leave a quarter of the memory unused, the rest of a checkpoint fits that quarter.
+constexpr uint64_t kReservedMemoryFactor = 3;
+
+std::atomic<uint64_t> reserved_catalog_bytes = 0;
 
 std::string get_key_prefix(uint64_t index) { return format_text("{}{:016x}/", kChangePrefix, index); }
 
@@ -34,7 +38,17 @@ void check_catalog_memory(const DatasetCatalog& catalog, const CatalogChange& ch
                    /*growth_bytes=*/required_bytes);
 }
 
+// A catalog beyond a lowered cap counts as a full one, so that small batches can still read it.
+void update_reserved_memory(const DatasetCatalog& catalog) {
+  if (const auto usable_bytes = get_usable_memory_bytes()) {
+    reserved_catalog_bytes =
+        kReservedMemoryFactor * std::min(estimate_catalog_size(catalog), *usable_bytes / kCatalogMemoryFactor);
+  }
+}
+
 }  // namespace
+
+uint64_t get_reserved_catalog_bytes() { return reserved_catalog_bytes; }
 
 CatalogLog::CatalogLog(MetadataStore& store, std::mutex& mutex, GroupObserver observer,
                        std::function<void()> on_durable, CatalogHistory history)
@@ -54,6 +68,7 @@ void CatalogLog::adopt_history(CatalogHistory history) {
     history.read_updates(store_);
   }
   catalog_ = std::move(history.catalog);
+  update_reserved_memory(catalog_);
   observe_cluster_feature_version(catalog_.feature_version);
   resume_retention_clock();
   stream_ = std::move(history.stream);
@@ -127,6 +142,7 @@ void CatalogLog::run_write_loop(const std::stop_token& stop_token) {
     const HistoryPosition position = catalog_.position;
     const WriteBatch batch{.puts = {{format_text("{}{:016x}", *key_prefixes_.rbegin(), position.index),
                                      Bytes(stream_.begin() + durable_size_, stream_.end())}}};
+    update_reserved_memory(catalog_);
     const bool has_dataset_change = position.sequence != durable_position_.sequence;
     lock.unlock();
     store_.commit_writes(batch);

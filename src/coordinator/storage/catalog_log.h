@@ -11,6 +11,9 @@ namespace tercet {
 
 using Lock = std::unique_lock<std::mutex>;
 
+// Returns how much of a capped leader's memory the batches must leave to the catalog. Thread-safe.
+uint64_t get_reserved_catalog_bytes();
+
 // Releases a lock for as long as it exists.
 class ScopedUnlock {
  public:
