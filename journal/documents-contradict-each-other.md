@@ -47,7 +47,7 @@
 | 16 | An `ingest` token reads device names | It needs them to store a device under one spelling. It reads no other column. |
 | 17 | The fields alone select the estimator | The dataset's size does too. What the interface protects holds: the result does not depend on what was kept, or on the cluster. |
 | 18 | `reuse` of a job that keeps nothing | It counts what the job scans, which is whole groups. An exact count would need another pass. |
-| 19 | Reruns read a dropped table | For as long as the batch holds its snapshot, without which no rerun can read the records either. |
+| 19 | Reruns read a dropped table | For a day, and for as long as a batch holds the snapshot. Keeping every table for ever would fill the disks. |
 | 20 | Uploads of a killed export | The next export aborts them, except those of an assembled export, which a repeat of the command can still publish. |
 | 21 | A failed disk costs only what it held | Not after a stall: nothing but a restart frees a thread that waits in the kernel. No record is lost. |
 | 22 | A first `timestamp` column | It was refused; see the known issues or its own entry. |
