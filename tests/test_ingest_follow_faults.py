@@ -1,5 +1,6 @@
 """`ingest --follow` stores only finished versions, and sets aside only the files that an error concerns."""
 
+import gzip
 import json
 import os
 import re
@@ -49,6 +50,25 @@ def test_a_file_that_changes_after_its_selection_is_not_committed(start_cluster,
     wait_for_records(spool, 4)
     stop_follower(spool, follower)
     assert spool.read_values() == [7, 100, 200, 300]
+
+
+def test_a_transfer_that_ends_during_the_search_for_bad_files_sets_no_other_file_aside(start_cluster):
+    spool = Spool(start_cluster(2))
+    spool.write_file("first.csv", [1])
+    spool.cluster.finish_command(spool.start_ingest("--skip-stored"))
+    contents = {spool.directory / f"{value}.csv.gz": gzip.compress(f"n\n{value}\n".encode()) for value in (2, 3)}
+    for path, content in contents.items():
+        path.write_bytes(content[:-10])
+    spool.write_file("good.csv", [4])
+    follower, gate = spool.start_blocked_ingest("follow.before_find_bad_files", *FOLLOW, "--threads", 1)
+    first_path, second_path = contents
+    first_path.write_bytes(contents[first_path])
+    gate.release_thread()
+    wait_for_metrics(spool, follower_bad_files=1, follower_backlog_files=0)
+    second_path.write_bytes(contents[second_path])
+    wait_for_records(spool, 4)
+    assert "good.csv" not in stop_follower(spool, follower).stderr
+    assert spool.read_values() == [1, 2, 3, 4]
 
 
 def test_the_interval_starts_when_the_follower_sees_a_file(cluster):

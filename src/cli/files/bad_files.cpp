@@ -35,7 +35,7 @@ ReadResult try_read_files(std::span<const InputFile> files, InputOptions options
   return result;
 }
 
-// Returns the files that give an error that ends with `reason` when they are read with `files[index]`.
+// Returns the files that are valid alone, and give an error that ends with `reason` when they are read with `files[index]`.
 std::vector<size_t> list_conflicting_files(std::span<const InputFile> files, size_t index, std::string_view reason,
                                            const InputOptions& options) {
   std::vector<size_t> indexes;
@@ -43,7 +43,9 @@ std::vector<size_t> list_conflicting_files(std::span<const InputFile> files, siz
     if (other_index == index) continue;
     const auto [first, second] = std::minmax(index, other_index);
     const std::optional<Error> error = try_read_files(std::array{files[first], files[second]}, options).error;
-    if (error && std::string_view(error->what()).ends_with(reason)) indexes.push_back(other_index);
+    if (error && std::string_view(error->what()).ends_with(reason) &&
+        !try_read_files(files.subspan(other_index, 1), options).error)
+      indexes.push_back(other_index);
   }
   return indexes;
 }

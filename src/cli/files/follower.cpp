@@ -5,6 +5,7 @@
 #include <csignal>
 #include <ranges>
 
+#include "base/failpoint.h"
 #include "base/feature_version_source.h"
 #include "base/hash.h"
 #include "cli/files/bad_files.h"
@@ -163,10 +164,12 @@ class Follower {
         return commit_files(files);
       } catch (const Error& error) {
         if (std::ranges::any_of(files, &FollowedFile::has_changed)) continue;
+        evaluate_failpoint("follow.before_find_bad_files");
         const std::vector<InputFile> inputs(std::from_range, files | std::views::transform(&FollowedFile::input));
         const bool is_invalid = error.get_code() == ErrorCode::kInvalidInput;
         // With many bad files, one commit attempt for each would take quadratic time.
         BadFiles bad_files = find_bad_files(inputs, error, resolve_options_(), /*checks_each_file=*/++error_count == 2);
+        if (std::ranges::any_of(files, &FollowedFile::has_changed)) continue;  // The reads saw different versions.
         const bool may_be_too_large = error.get_code() == ErrorCode::kResourceExhausted && files.size() > 1;
         if (bad_files.empty() && !is_invalid && !may_be_too_large) throw;
         // The leader has refused the files, after they were compared with each other.
