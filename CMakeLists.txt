@@ -127,7 +127,7 @@ file(CREATE_LINK ${ETCD_PROGRAM} ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/etcd SYMBOLIC
 add_custom_target(programs DEPENDS tercet tercet-server)
 
 # The tests of rolling upgrades use next/bin/: the same objects, linked with the versions of a later release.
-if(TERCET_FAILPOINTS AND NOT TERCET_SANITIZER)
+if(TERCET_FAILPOINTS)
   add_library(next_version OBJECT tests/upgrade/next_version.cpp)
   foreach(program tercet tercet-core tercet-files tercet-server)
     add_executable(next-${program} $<TARGET_OBJECTS:${program}> $<TARGET_OBJECTS:next_version>)

@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from support.cluster import get_comparable_results, wait_until
+from support.cluster import get_comparable_results, is_sanitized_build, wait_until
 from support.daily_log import (
     SCHEMA,
     DailyLog,
@@ -201,6 +201,7 @@ def test_summaries_are_found_by_the_meaning_of_a_job(cluster, request, job_chang
     assert cluster.run_json("run", changed_path)["jobs"][0]["result"] == report["result"]
 
 
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build has no memory cap")
 def test_a_small_leader_names_the_cap_that_an_incremental_batch_needs(start_cluster):
     fields = {f"job-{size}": {"kind": "f2", "key": ["host"], "where": f"bytes != {size}"} for size in range(300)}
     jobs, cap = complete_jobs(fields, "log"), "32MiB"
