@@ -31,6 +31,7 @@ if(TERCET_SANITIZER)
     add_compile_definitions(_GLIBCXX_ASSERTIONS)
     # As shared libraries, one of the two runtimes ignores log_path.
     add_link_options(-static-libasan -static-libubsan)
+    add_link_options(LINKER:--export-dynamic-symbol=__asan_* LINKER:--export-dynamic-symbol=__ubsan_*) # For tercet-s3.
   endif()
 endif()
 include_directories(src)
