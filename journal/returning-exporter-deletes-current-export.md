@@ -5,9 +5,7 @@
 
 **Cause.** Its removal of a [replaced export](returning-machine-keeps-earlier-export.md) held only a shared lock, and deleted by path and pattern after checking the manifest once.
 
-**Fix.** That mechanism is undone, with its route, RPC methods, etcd keys and polling. An exporter changes a directory only at a client's request.
-This also removes its three other bugs (EX2 to EX4), which the linked file lists.
+**Fix.** The removal was undone, and then built again with a fence that each holder of the export's lock revokes. The linked file describes it.
 
-**Cost.** A machine that missed a publication again keeps its earlier export until `batch repair`.
-
-**Test.** `an_exporter_that_returns_during_a_publication_keeps_the_new_export` in `tests/test_export_absent_exporters.py`.
+**Test.** `an_exporter_that_returns_during_a_publication_keeps_the_new_export` in `tests/test_export_absent_exporters.py`, and
+`a_paused_removal_neither_blocks_nor_damages_a_later_publication` in `tests/test_missed_publications.py`.

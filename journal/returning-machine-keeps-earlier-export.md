@@ -1,24 +1,34 @@
-# A machine that missed a publication keeps its earlier export (N29, open)
+# A machine that missed a publication keeps its earlier export (N29)
 
-**Found** in the docs. The machine's directory shows the previous files and manifest until `batch repair`. The client's manifest is right.
+**Found** in the docs. The machine's directory showed the previous files and manifest until `batch repair`. After a missed repair, it had a second copy of the repaired parts.
 
-**Cause.** Only a client knows an export's path, and only while its command runs. A command's [final check](machine-lost-after-its-check.md)
-also updates a machine that has returned by then.
+**Cause.** Only a client knows an export's path, and only while its command runs.
 
-**Failed attempt.** After the commit, the client told the leader the path, the `generation` and the absent machines. Each exporter polled the leader every 2 s, and removed
-an export of a lower generation. It was undone, since it [deleted the current export](returning-exporter-deletes-current-export.md) of a shared directory.
-An export tester (a model) also found that:
+**Failed attempt** (8a02785f, undone in d5e0201a). The client told the leader the path, the `generation` and the absent machines, and a returning exporter deleted by path under a
+shared lock. A paused exporter [deleted the current export](returning-exporter-deletes-current-export.md) of a shared directory. An export tester (a model) found the other defects of the table below.
 
-- The removal wrote no markers, so a pattern's reader opened 222 of 1,500 files without an error.
-- A `read` token could evict all other tokens' records for good, without an audit line.
-- A directory's name that is not UTF-8 was altered in the JSON body.
-
-**Why a narrower removal is not enough.** An exporter cannot tell whether others share its directory, and it can pause between any check and the next system call.
-
-| Option | Defect |
+| Rejected | Defect |
 | --- | --- |
-| An exclusive lock | A paused exporter blocks every later export. On NFS the lock expires during the pause, and some file systems have none. |
-| Removing only the files that the checked manifest lists | Their names are unique, but `_manifest.json` and the markers are not, and no system call removes a name only if it is still the same file. Without markers, readers get a subset. |
-| Working through a descriptor of the directory | It excludes a version that is exchanged in, but not a replacement in place. |
+| An exclusive lock | A paused exporter blocks every later export. |
+| Removing only the files that the checked manifest lists | `_manifest.json` and the markers have no unique names. |
+| Working through a descriptor of the directory | It does not exclude a replacement in place. |
 
-**Test.** `a_machine_that_missed_a_publication_drops_its_earlier_export` in `tests/test_export_remedies.py` is expected to fail.
+**Fix.** The leader's record is back, and the removal is fenced. The exporter creates a private directory, checks that no lock file exists, and only then reads the manifests.
+It removes an entry by renaming it into that directory, and creates a marker as a link from it. Whoever takes the export's lock first moves the directory away,
+so every later system call of the removal fails, however long it was paused. The removal holds no lock and blocks nothing.
+
+| Defect of the first attempt | Now |
+| --- | --- |
+| A pattern's reader got a subset (EX2). | Markers precede the removal by 1 s. The manifest goes last, so an interrupted removal continues. |
+| A `read` token evicted all records, or blocked them with failing ones, without an audit line (EX3). | Eviction takes from the owner with the most bytes, the list has pages, a failure is logged once, and the route is audited. |
+| A name that is not UTF-8 was altered (EX4). | It is a query parameter. |
+| A repair or a second export of one job keeps its `generation`, so nothing was removed (EX8). | The manifest's `publication_number` orders those. |
+
+A directory that has an assembly of the reported or a later publication is kept, since the assembly of a repair relies on the published parts.
+
+**What no fix can cover.** From the machine's return until its exporter reaches the leader, the machine's state equals that of one that has missed nothing.
+
+**Cost.** The etcd keys `exports/missed/` (feature version 7, at most 4 MiB of the leader's memory), one route, two RPC methods, and one request per exporter every 2 s. A returned machine's copy of a repaired
+part no longer serves a second repair.
+
+**Test.** `tests/test_missed_publications.py`.

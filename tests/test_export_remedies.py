@@ -14,7 +14,6 @@ from support.cluster import wait_until
 from support.data import build_table
 from support.exports import MANIFEST_NAME, read_manifest
 from support.failpoint_gate import FailpointGate
-from support.open_bugs import mark_open_bug, raise_as_bug
 from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
 
 SCHEMA = {"time": "timestamp", "n": "u64", "address": "ipv4"}
@@ -259,20 +258,6 @@ def test_the_parts_of_a_machine_that_is_lost_after_the_batch_are_restored(local_
     assert not list(Path("output").rglob("part-*"))
     assert show_failures() is None
     cluster.run_command(*command)
-
-
-@mark_open_bug("a returning exporter does not learn of later exports")
-def test_a_machine_that_missed_a_publication_drops_its_earlier_export(local_night):
-    cluster, night = local_night.cluster, local_night
-    manifest_path = cluster.write_json({"jobs": [SORT | {"name": "sorted"}]})
-    cluster.run_command("run", manifest_path, *night.options)
-    old_path = night.list_paths("sorted")[0]
-    cluster.kill_process(night.read_manifest("sorted")["parts"][0]["machine"].replace("worker", "exporter"))
-    cluster.run_command("run", manifest_path, *night.options)
-    night.exporter_stack.close()
-    cluster.run_command("cluster", "up")
-    with run_exporters_in(cluster, night.root), raise_as_bug():
-        assert not old_path.exists()
 
 
 def test_a_repair_updates_a_machine_that_missed_a_publication(local_night):

@@ -19,7 +19,7 @@ ROLES = ["read", "ingest", "admin"]
 PROCESS_IDS = ["coordinator-0", "worker-0", "metadata-0", "exporter-0"]
 # The expected permissions. The role admin has those of the other two, and every route.
 OPERATION_PATTERNS = {
-    "read": r"GET (?!/v1/tokens).*|\w+ /v1/(plan|query|batches/.*|jobs/.*)"
+    "read": r"GET (?!/v1/tokens).*|\w+ /v1/(plan|query|missed-publications|batches/.*|jobs/.*)"
     r"|segment\.read|part\.(read|relay)"
     r"|export\.(directory|parts|ping|read_late_rows|renew_leases)|metadata\.read_status"
     r"|process\.(find_foreign_directory|read_version)",

@@ -10,6 +10,7 @@
 #include "coordinator/isolation_detector.h"
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/leader_watchdog.h"
+#include "coordinator/output/missed_publications.h"
 #include "coordinator/output/part_relay.h"
 #include "coordinator/status_routes.h"
 #include "coordinator/storage/catalog_history.h"
@@ -83,6 +84,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   start_summary_audits(batches);
   add_summary_routes(http_server, services);
   add_batch_routes(http_server, batches);
+  MissedPublicationTable missed_publications(store, http_server, rpc_server);
   add_device_name_routes(http_server, batches);
   add_cluster_route(http_server, config, services);
   leader_batches = &batches;

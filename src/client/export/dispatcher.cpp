@@ -7,6 +7,7 @@
 #include "base/page_pool.h"
 #include "base/parallel.h"
 #include "client/export/lock.h"
+#include "rpc/http.h"
 
 namespace tercet {
 namespace {
@@ -84,7 +85,7 @@ struct ExportDispatcher::Exporter {
 };
 
 ExportDispatcher::ExportDispatcher(ClusterClient& cluster, bool is_distributed)
-    : rpc_client_(cluster.get_rpc_client()) {
+    : cluster_(cluster), rpc_client_(cluster.get_rpc_client()) {
   if (!is_distributed) return;
   for (const Json& exporter : list_exporters(cluster)) {
     exporters_[exporter.at("machine")] = std::make_unique<Exporter>(exporter.at("address"));
@@ -283,7 +284,10 @@ std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& targ
   for (size_t index = 0; index < sites.size(); ++index) {
     if (is_unavailable[index] == 0) available_sites.push_back(std::move(sites[index]));
   }
-  absence_count_ += exporters_.size() + 1 - available_sites.size();
+  std::ranges::set_difference(std::views::keys(exporters_),
+                              available_sites | std::views::drop(1) | std::views::transform(&DirectorySite::machine),
+                              std::back_inserter(available_sites[0].absent_machines));
+  absence_count_ += available_sites[0].absent_machines.size();
   return available_sites;
 }
 
@@ -358,6 +362,15 @@ void ExportDispatcher::renew_leases(const std::stop_token& stop_token) {
       }
     });
   }
+}
+
+void ExportDispatcher::report_missed_publication(const std::string& directory, const Json& manifest,
+                                                 const std::vector<std::string>& machines) {
+  if (machines.empty()) return;
+  cluster_.call_api("POST", "/v1/missed-publications?directory=" + encode_url_component(directory),
+                    {{"generation", manifest.at("generation")},
+                     {kPublicationNumberMember, manifest.at(kPublicationNumberMember)},
+                     {"machines", machines}});
 }
 
 void ExportDispatcher::apply_actions(std::span<const DirectorySite> sites,

@@ -9,7 +9,7 @@
 
 namespace tercet {
 
-// All methods but apply_actions must be called on one thread.
+// All methods but apply_actions and report_missed_publication must be called on one thread.
 class ExportDispatcher {
  public:
   ExportDispatcher(ClusterClient& cluster, bool is_distributed);
@@ -40,6 +40,9 @@ class ExportDispatcher {
                      const std::function<ExportDirectoryRequest(const DirectorySite&)>& make_request);
   // Grows whenever one of these methods omits an exporter, or gets no answer from it.
   uint64_t get_absence_count() const { return absence_count_; }
+  // Makes the exporters of `machines` remove the export that `manifest` replaces from `directory` when they return.
+  void report_missed_publication(const std::string& directory, const Json& manifest,
+                                 const std::vector<std::string>& machines);
 
  private:
   struct Exporter;
@@ -70,6 +73,7 @@ class ExportDispatcher {
   // list_sites omits an exporter that has failed, until it answers one of these pings.
   void probe_failed_exporters(const std::stop_token& stop_token);
 
+  ClusterClient& cluster_;
   RpcClient& rpc_client_;
   std::map<uint64_t, RunningTask> running_tasks_;
   std::map<std::string, Clock::time_point> failure_times_;  // The latest, by worker or exporter address.

@@ -70,6 +70,26 @@ std::string get_manifest_string(const Json& manifest, const std::string& name) {
   return manifest.contains(name) && manifest[name].is_string() ? manifest[name].get<std::string>() : "";
 }
 
+int64_t get_manifest_generation(const Json& manifest) {
+  int64_t generation = 0;
+  // Version 0.2.0 wrote only the second, which is a lower bound of the first.
+  for (const char* name : {"generation", "submit_unix_ms"}) {
+    if (manifest.contains(name) && manifest[name].is_number_integer())
+      generation = std::max(generation, manifest[name].get<int64_t>());
+  }
+  return generation;
+}
+
+int64_t get_publication_number(const Json& manifest) {
+  const auto number = manifest.find(kPublicationNumberMember);
+  return number != manifest.end() && number->is_number_integer() ? number->get<int64_t>() : 0;
+}
+
+bool has_machine_parts(const Json& manifest) {
+  return manifest.contains("parts") &&
+         std::ranges::any_of(manifest["parts"], [](const Json& part) { return part.contains("machine"); });
+}
+
 std::string get_first_file(const Json& manifest) {
   const Json::json_pointer part("/parts/0");
   return manifest.contains(part) ? get_manifest_string(manifest[part], "file") : "";
@@ -165,7 +185,8 @@ void sync_part_names(const Path& directory, const std::set<std::string>& names) 
 }
 
 void remove_parts_except(const Path& directory, const std::set<std::string>& kept_names,
-                         const std::set<std::string>& level_names, bool keeps_markers) {
+                         const std::set<std::string>& level_names, bool keeps_markers,
+                         const std::function<void(const Path&)>& remove_entry) {
   const auto is_obsolete = [&](const Path& path) {
     if (is_marker_name(path.filename())) return !keeps_markers && path != kIncompleteMarkerName;
     if (path.has_filename()) return !kept_names.contains(path) && is_part_or_hidden_name(path.filename());
@@ -174,7 +195,7 @@ void remove_parts_except(const Path& directory, const std::set<std::string>& kep
     return (kept_name == kept_names.end() || !kept_name->starts_with(path.native())) && fs::is_empty(directory / path);
   };
   visit_entries(directory, level_names, [&](const Path& path) {
-    if (is_obsolete(path)) fs::remove(directory / path);
+    if (is_obsolete(path)) remove_entry(directory / path);
   });
 }
 

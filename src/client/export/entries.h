@@ -29,6 +29,12 @@ void hide_part_files(const Path& assembly);
 Json read_manifest_in(const Path& directory);
 // Returns an empty string unless `manifest` has the string `name`.
 std::string get_manifest_string(const Json& manifest, const std::string& name);
+// Returns 0 for a manifest without one.
+int64_t get_manifest_generation(const Json& manifest);
+// Returns 0 for a manifest without one.
+int64_t get_publication_number(const Json& manifest);
+// Returns whether a part is on a machine's own disk.
+bool has_machine_parts(const Json& manifest);
 // Returns the path of the first part, or an empty string.
 std::string get_first_file(const Json& manifest);
 // Returns "NAME=" for a path that starts with a partition, and otherwise an empty string.
@@ -57,7 +63,9 @@ void move_part_file(const Path& source, const Path& destination);
 // Makes the relative paths `names` durable.
 void sync_part_names(const Path& directory, const std::set<std::string>& names);
 // Also removes unused partitions, and unless `keeps_markers` is set, each marker but the one that lists the levels.
-void remove_parts_except(const Path& directory, const std::set<std::string>& kept_names,
-                         const std::set<std::string>& level_names, bool keeps_markers = false);
+void remove_parts_except(
+    const Path& directory, const std::set<std::string>& kept_names, const std::set<std::string>& level_names,
+    bool keeps_markers = false,
+    const std::function<void(const Path&)>& remove_entry = [](const Path& path) { std::filesystem::remove(path); });
 
 }  // namespace tercet

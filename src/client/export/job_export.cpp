@@ -6,8 +6,10 @@
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "base/object_url.h"
 #include "client/export/part_reader.h"
 #include "client/export/partition_writer.h"
+#include "protocol/missed_publication.h"
 #include "rpc/http.h"
 
 namespace tercet {
@@ -116,6 +118,8 @@ Json JobExport::publish_on_sites(std::span<const DirectorySite> sites, Json mani
   evaluate_failpoint("export.after_commit");
   // The first site is the client's. Its manifest comes last, and so shows that every machine has one.
   dispatcher_.apply_actions(sites.subspan(1), make_publish_request);
+  if (manifest.contains(kPublicationNumberMember))
+    dispatcher_.report_missed_publication(target_.directory, manifest, sites[0].absent_machines);
   evaluate_failpoint("export.before_client_manifest");
   dispatcher_.apply_actions(sites.first(1), make_publish_request);
   return manifest;
@@ -251,6 +255,8 @@ void JobExport::try_start_publication(const PartListing& job) {
     check_input(part_count <= kMaxPartCount, "part_count={} exceeds the limit of {}", part_count, kMaxPartCount);
     if (merges_) linked_files = std::move(content->files);
   }
+  if (!is_object_url(target_.directory) && get_cluster_feature_version() >= MissedPublication::kSinceVersion)
+    set_publication_number(manifest, sites);
   evaluate_failpoint("export.before_assemble");
   publication_ = std::async(std::launch::async, &JobExport::publish_on_sites, this, std::move(sites),
                             std::move(manifest), std::move(linked_files));

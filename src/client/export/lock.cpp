@@ -9,6 +9,7 @@
 
 #include "base/directory.h"
 #include "base/error.h"
+#include "client/export/removal_fence.h"
 
 namespace tercet {
 namespace {
@@ -39,6 +40,7 @@ ExportLock::ExportLock(const Path& directory) {
     file_ = File();
     std::this_thread::sleep_for(kLeaseRetryInterval);
   }
+  revoke_removal_fence(directory);
 }
 
 ExportLock::ExportLock(const Path& directory, const std::string& owner_id) {
@@ -51,6 +53,7 @@ ExportLock::ExportLock(const Path& directory, const std::string& owner_id) {
     // Several exporters may see one directory.
     if (!try_lock_file(file_, LOCK_SH)) throw_export_conflict(directory);
   }
+  revoke_removal_fence(directory);
 }
 
 ExportLock::~ExportLock() {

@@ -10,7 +10,7 @@
 
 namespace tercet {
 
-// It locks a regular file, since NFS locks a directory only on one client.
+// It locks a regular file, since NFS locks a directory only on one client. Both constructors revoke a RemovalFence.
 class ExportLock final : public StoreLock {
  public:
   // The client's lock. Throws kConflict if another client holds the lock, or if an exporter does for kLeaseWaitTimeout.

@@ -20,8 +20,9 @@ std::string get_marker_name(const Path& name, std::string_view salt = {});
 
 class MarkerWriter {
  public:
-  // Creates kIncompleteMarkerName, which lists `level_names`, and markers beside every existing part.
-  MarkerWriter(Path directory, const Path& staging, const std::set<std::string>& level_names);
+  // Creates kIncompleteMarkerName, which lists `level_names`, and markers beside every existing part. Each is a link
+  // to or a rename of an entry of `staging`, so none appears once that directory is gone.
+  MarkerWriter(Path directory, Path staging, const std::set<std::string>& level_names);
 
   // Creates markers in the directories of the relative paths `names`, in their format.
   void mark_directories(const std::set<std::string>& names);
@@ -30,7 +31,12 @@ class MarkerWriter {
   const std::set<std::string>& get_marker_names() const { return marker_names_; }
 
  private:
+  void create_markers(const Path& name);
+  // Creates an invalid file in the staging directory, which becomes `link_source_`.
+  void create_link_source();
+
   Path directory_;
+  Path staging_;
   std::string content_;
   Path link_source_;  // An invalid file. Hard links to it need no free block.
   std::set<std::string> marker_names_;

@@ -14,6 +14,7 @@
 #include "client/export/bucket_lock.h"
 #include "client/export/lock.h"
 #include "client/export/nested_exports.h"
+#include "client/export/replaced_exports.h"
 #include "rpc/socket.h"
 
 namespace tercet {
@@ -77,6 +78,8 @@ class ExportService {
           const std::lock_guard lock(*mutex);
           responder.send_response(apply_directory_action(request));
         });
+    removal_thread_ = std::jthread(
+        [this, config](const std::stop_token& token) { remove_replaced_exports(config, roots_, rpc_client_, token); });
   }
 
   ~ExportService() { stop_source_.request_stop(); }
@@ -171,6 +174,7 @@ class ExportService {
   RpcClient rpc_client_;
   PartPool pool_;
   RpcServer server_;
+  std::jthread removal_thread_;
 };
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "client/export/sites.h"
 
+#include "client/export/entries.h"
+
 namespace tercet {
 namespace {
 
@@ -86,6 +88,13 @@ int64_t choose_generation(const PartListing& job, const std::vector<DirectorySit
     }
   }
   return generation;
+}
+
+void set_publication_number(Json& manifest, const std::vector<DirectorySite>& sites) {
+  if (!has_machine_parts(manifest) && sites[0].absent_machines.empty()) return;
+  int64_t number = get_unix_milliseconds();  // Orders it after a manifest that only absent machines have.
+  for (const DirectorySite& site : sites) number = std::max(number, site.inventory.max_publication_number + 1);
+  manifest[kPublicationNumberMember] = number;
 }
 
 std::optional<std::string> find_replacing_job(const PartListing& job, const std::vector<DirectorySite>& sites) {

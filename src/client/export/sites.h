@@ -11,6 +11,7 @@ struct DirectorySite {
   std::string machine;  // Empty for the client's directory, unless that is on one exporter's own disk.
   bool is_on_client = false;
   DirectoryInventory inventory;
+  std::vector<std::string> absent_machines;  // Only in the client's: those whose exporters the list omits.
 };
 
 // Returns, for each part that a site has, the index of such a site. A published part stays where it is.
@@ -25,6 +26,9 @@ bool has_obsolete_files(const PartListing& job, const std::vector<DirectorySite>
 
 // Returns the manifest's `generation`, which exceeds that of every export that it replaces. A repair does not raise it.
 int64_t choose_generation(const PartListing& job, const std::vector<DirectorySite>& sites, bool is_repair);
+
+// Gives `manifest` a `publication_number` above those of all sites, if a machine has one of its parts or is absent.
+void set_publication_number(Json& manifest, const std::vector<DirectorySite>& sites);
 
 // Returns the ID of a job whose export has replaced that of `job`, which has succeeded. A repair replaces none.
 std::optional<std::string> find_replacing_job(const PartListing& job, const std::vector<DirectorySite>& sites);

@@ -10,6 +10,7 @@
 #include "client/export/directory.h"
 #include "client/export/entries.h"
 #include "formats/export_layout.h"
+#include "protocol/missed_publication.h"
 
 namespace tercet {
 namespace {
@@ -139,11 +140,9 @@ bool ExportStore::has_own_part_names(const Json& manifest) const {
 
 void ExportStore::record_generation(const Json& manifest, DirectoryInventory& inventory) {
   int64_t& generation = inventory.generations[get_manifest_string(manifest, "export_id")];
-  // Version 0.2.0 wrote only the second, which is a lower bound of the first.
-  for (const char* name : {"generation", "submit_unix_ms"}) {
-    if (manifest.contains(name) && manifest[name].is_number_integer())
-      generation = std::max(generation, manifest[name].get<int64_t>());
-  }
+  generation = std::max(generation, get_manifest_generation(manifest));
+  if (get_cluster_feature_version() >= MissedPublication::kSinceVersion)
+    inventory.max_publication_number = std::max(inventory.max_publication_number, get_publication_number(manifest));
 }
 
 void ExportStore::add_assembly(const Json& manifest, const SizeFinder& find_size, DirectoryInventory& inventory) const {

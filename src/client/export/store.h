@@ -17,6 +17,8 @@ inline constexpr int kExportManifestVersion = 1;
 inline constexpr const char* kIncrementalMember = "incremental";  // Of the manifest of an incremental export.
 inline constexpr const char* kFileVersionMember = "version";      // Of a part of such an export, or of one in a bucket.
 inline constexpr const char* kContentHashMember = "content_hash";  // Of a part of any export.
+// Of a manifest that a machine can miss. Unlike `generation`, it also grows with a repair.
+inline constexpr const char* kPublicationNumberMember = "publication_number";
 
 // Which published files an inventory reads, to omit those that differ from their content hash.
 enum class ContentCheck : uint8_t {
@@ -59,6 +61,8 @@ struct DirectoryInventory {
   std::map<uint32_t, uint32_t> report_hashes;  // Of the staged parts that have one, by index.
   std::vector<uint32_t> assembled_indexes;     // Sorted.
   std::vector<uint32_t> intact_positions;  // In `parts` of another, incremental export's manifest: the unchanged files.
+  SinceVersion<7> since_version_7;
+  int64_t max_publication_number = 0;  // Of the published and assembled exports.
 };
 
 // Makes `file` a file of the next version of the directory, at the relative path `name`.

@@ -15,6 +15,7 @@
 #include "client/export/service.h"
 #include "coordinator/jobs/batch_records.h"
 #include "coordinator/jobs/batch_store.h"
+#include "coordinator/output/missed_publications.h"
 #include "metadata/log_position.h"
 #include "metadata/value_reader.h"
 #include "protocol/export_protocol.h"
@@ -113,7 +114,7 @@ TEST(StoredFormatTest, ReleasedLayoutsAreUnchanged) {
   LayoutPrinter printer;
   printer.describe_types<DatasetCatalog, GroupMember, IndexEntry, StoredWorker, BatchSubmission, BatchSummary,
                          JobRecord, LedgerEntry, LedgerCheckpoint, SummarySet, PartFile, StagedUploads, BucketAssembly,
-                         EncodingRecord>();
+                         EncodingRecord, MissedPublicationRecord>();
   printer.lines.insert("CatalogChange " + printer.describe_type<CatalogChange>());
   printer.lines.insert("PartPlacement " + printer.describe_type<PartPlacement>());
   // These pass between two releases during a rolling upgrade.
