@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "base/program_version.h"
 #include "metadata/process_probe.h"
+#include "metadata/upgrade_check.h"
 #include "rpc/audit_log.h"
 #include "rpc/client.h"
 
@@ -111,6 +112,7 @@ void finalize_new_cluster(const ProcessConfig& config, const Membership& members
 
 void start_upgrade_service(const ProcessConfig& config, const Membership& membership, CatalogService& catalog,
                            HttpServer& server, const std::function<void()>& wait_for_migrations) {
+  publish_cluster_feature_version();
   server.add_json_route("POST", "/v1/finalize", [&, wait_for_migrations](const HttpRequest& request, const Json&) {
     const bool is_changed = finalize_upgrade(config, membership, catalog, wait_for_migrations);
     log_audit_event(request.caller.token_name, "cluster.finalize", std::string(kProgramVersion.release));

@@ -14,6 +14,7 @@
 #include "base/hash.h"
 #include "base/program_version.h"
 #include "metadata/data_directory.h"
+#include "metadata/upgrade_check.h"
 #include "rpc/client.h"
 #include "rpc/socket.h"
 
@@ -24,13 +25,6 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kBusyRetryDelay = 20ms;
 constexpr Duration kFirstCheckInterval = 250ms;
 constexpr Duration kMaxCheckInterval = 30s;
-
-struct ReadVersionRequest {
-  static constexpr std::string_view kMethod = "process.read_version";
-  struct Response {
-    std::string release;
-  };
-};
 
 uint64_t get_instance_id() {
   static const uint64_t instance_id = generate_random_bits() | 1;
@@ -123,6 +117,7 @@ void check_own_address(const ProcessConfig& config) {
 }  // namespace
 
 void add_version_probe(RpcServer& server) {
+  add_upgrade_probe(server);
   server.add_handler<ReadVersionRequest>(HandlerKind::kInline, [](auto, ByteSpan, Responder responder) {
     responder.send_response(ReadVersionRequest::Response{std::string(kProgramVersion.release)});
   });

@@ -45,6 +45,13 @@ struct FindForeignDirectoryRequest {
   };
 };
 
+struct ReadVersionRequest {
+  static constexpr std::string_view kMethod = "process.read_version";
+  struct Response {
+    std::string release;
+  };
+};
+
 class RpcClient;
 
 // Lets try_read_release ask this process. add_process_probes includes it.

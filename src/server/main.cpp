@@ -19,6 +19,7 @@
 #include "metadata/process_probe.h"
 #include "metadata/supervisor/control_move.h"
 #include "metadata/supervisor/supervisor.h"
+#include "metadata/upgrade_check.h"
 #include "record/vector_target.h"
 #include "rpc/socket.h"
 #include "server/successor.h"
@@ -93,6 +94,7 @@ void disable_stack_cache(char** arguments) {
   if (const std::string host = get_address_host(config.address); host.starts_with("127.")) set_source_host(host);
   spdlog::info("started version={} pid={} address={} vector_target={}", kProgramVersion.release, getpid(),
                config.address, limit_vector_target());
+  check_upgrade_order(config);
   monitor_own_address(config);
   monitor_control_move(config);
   const Path program = std::filesystem::read_symlink("/proc/self/exe");

@@ -1,0 +1,23 @@
+"""A release does not join a cluster whose previous upgrade is unfinished."""
+
+from support.cluster import Cluster
+from support.storage import assert_dataset_equals, generate_rows, ingest_rows
+from test_rolling_upgrade import NEW, get_leader_status, read_log, restart_processes, run_program
+from upgrade import create_disks_fixture
+from upgrade.archives import extract_archive
+
+
+def test_the_next_release_starts_only_after_finalize(tmp_path, request):
+    cluster = Cluster(tmp_path)
+    request.addfinalizer(cluster.close_cluster)
+    extract_archive(cluster, create_disks_fixture.get_archive_path("0.4.0"))
+    cluster.run_command("cluster", "up")
+    cluster.run_command("cluster", "stop", "worker-1")
+    error = run_program(cluster, NEW, "cluster", "start", "worker-1", expected_status=None).get("error")
+    assert error and "cannot start before the upgrade" in read_log(cluster, "worker-1")
+    assert not get_leader_status(cluster)["is_finalized"]
+    cluster.start_process("worker-1")
+    cluster.run_command("cluster", "finalize")
+    restart_processes(cluster, ["worker-1"], NEW)
+    ingest_rows(cluster, "t", table := generate_rows(100, 0))
+    assert_dataset_equals(cluster, "t", [table])
