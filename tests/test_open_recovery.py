@@ -1,6 +1,6 @@
 """Open bugs of rollbacks, recoveries, upgrades and sudden failures."""
 
-from support.commands import try_command, try_finish_command
+from support.commands import try_finish_command
 from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import ingest_rows, start_ingest
 from test_catalog_recovery import CONTROL_PLANE, list_worker_ids, start_processes
@@ -23,30 +23,6 @@ def test_snapshots_of_all_machines_but_a_dead_one_are_not_served(start_cluster):
     description = cluster.run_json("dataset", "describe", "t", expected_status=None)
     with raise_as_bug():
         assert description.get("record_count") != len(TABLES[0])
-
-
-@mark_open_bug("the workers witness only the catalog's position")
-def test_an_etcd_without_the_latest_results_is_not_served(start_cluster):
-    cluster = start_loaded_cluster(start_cluster, 3)
-    snapshots = take_snapshots(cluster, ["metadata-0"])
-    cluster.run_command("run", cluster.write_json({"jobs": [SUM_JOB]}), "--run-id", "night")
-    restore_snapshots(cluster, snapshots)
-    try_command(cluster, "cluster", "up")
-    report = cluster.run_json("batch", "show", "night", expected_status=None)
-    with raise_as_bug():
-        assert report.get("error", {}).get("code") != "not_found"
-
-
-@mark_open_bug("batches and their results are only in etcd")
-def test_a_recovery_keeps_the_results(start_cluster):
-    cluster = start_loaded_cluster(start_cluster, 3)
-    cluster.run_command("run", cluster.write_json({"jobs": [SUM_JOB]}), "--run-id", "night")
-    cluster.stop_cluster()
-    cluster.replace_data_directory("metadata-0")
-    cluster.run_command("cluster", "recover")
-    result = try_command(cluster, "batch", "show", "night")
-    with raise_as_bug():
-        assert result.returncode == 0, result.stderr
 
 
 @mark_open_bug("the number of witnesses can be lowered only with as many witnesses")

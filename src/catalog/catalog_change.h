@@ -69,7 +69,7 @@ struct TableVersion {
 // The first change of each leader.
 struct StartTerm {
   uint64_t nonce = 0;
-  uint64_t recovered_generation = 0;  // If not 0, uploads, job output and the recorders are discarded too.
+  uint64_t recovered_generation = 0;  // If not 0, uploads and the recorders are discarded too.
 };
 struct SetClusterSeed {
   uint64_t seed = 0;
@@ -214,6 +214,12 @@ struct SetRequestTime {
   uint64_t request_hash = 0;
   int64_t unix_ms = 0;
 };
+// Lists, replaces or removes the archive of a batch; see batch_archive.h.
+struct SetBatchArchive {
+  static constexpr FeatureVersion kSinceVersion = 7;
+  uint64_t batch_id_hash = 0;
+  uint64_t content_hash = 0;  // 0 removes it.
+};
 
 // The order of the alternatives is part of the stored format.
 using CatalogChange =
@@ -221,6 +227,6 @@ using CatalogChange =
                  PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput, StorageSettings, SetRecorders,
                  CopysetTable, RenameOutput, OperationReceipt, RegisterWorker, RemoveWorker, SetRetentionTime,
                  StartSequence, RaiseFeatureVersion, WriteRegistry, SetSortKey, AddColumn, SetTable, SetChecksumKey,
-                 SetRequestTime, SetToken>;
+                 SetRequestTime, SetToken, SetBatchArchive>;
 
 }  // namespace tercet

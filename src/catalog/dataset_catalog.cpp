@@ -40,7 +40,6 @@ struct ChangeApplier {
     if (change.recovered_generation == 0) return;
     catalog.position.generation = change.recovered_generation;
     catalog.open_uploads.clear();
-    catalog.outputs.clear();
     catalog.recorders = {};
   }
 
@@ -161,6 +160,13 @@ struct ChangeApplier {
     catalog.tokens[change.name] = change.token;
   }
 
+  void operator()(const SetBatchArchive& change) const {
+    auto& archives = catalog.batch_archives;
+    const auto previous = std::ranges::equal_range(archives, change.batch_id_hash, {}, &SetBatchArchive::batch_id_hash);
+    const auto next = archives.erase(previous.begin(), previous.end());
+    if (change.content_hash != 0) archives.insert(next, change);
+  }
+
   void operator()(const RegisterWorker& change) const { catalog.members[change.id] = change; }
 
   void operator()(const RemoveWorker& change) const {
@@ -223,6 +229,11 @@ const TableVersion* DatasetCatalog::find_table(const std::string& name, uint64_t
   return nullptr;
 }
 
+uint64_t DatasetCatalog::find_batch_archive(uint64_t batch_id_hash) const {
+  const auto archives = std::ranges::equal_range(batch_archives, batch_id_hash, {}, &SetBatchArchive::batch_id_hash);
+  return archives.empty() ? 0 : archives.front().content_hash;
+}
+
 void DatasetCatalog::visit_groups(const GroupObserver& observer) const {
   for (const auto& [name, table] : tables) observer(make_single_segment_group(table.file.info), table.file.placement);
   for (const Dataset& dataset : datasets | std::views::values) dataset.visit_groups(observer);
@@ -282,7 +293,15 @@ DatasetCatalog take_checkpoint(ByteSpan& stream) {
   const CommitRecord record = take_commit_record(stream);
   const FeatureVersion version = record.header.get_version();
   if (version < kCompressedCheckpointVersion) return decode_for_version<DatasetCatalog>(record.body, version);
-  return decode_for_version<DatasetCatalog>(decompress_message(record.body), version);
+  Bytes body = decompress_message(record.body);
+  try {
+    return decode_for_version<DatasetCatalog>(body, version);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kCorrupt || version != SetBatchArchive::kSinceVersion) throw;
+  }
+  // Builds of that version from before its release end without `batch_archives`.
+  body.append_range(encode_message(std::vector<SetBatchArchive>()));
+  return decode_for_version<DatasetCatalog>(body, version);
 }
 
 void append_checkpoint(Bytes& stream, const DatasetCatalog& catalog) {

@@ -40,6 +40,8 @@ struct DatasetCatalog {
   std::optional<ChecksumKey> checksum_key;
   std::vector<SetRequestTime> request_times;  // The latest ones, oldest first.
   std::map<std::string, StoredToken> tokens;  // By name.
+  SinceVersion<7> since_version_7;
+  std::vector<SetBatchArchive> batch_archives;  // By ascending batch_id_hash.
 
   // Returns the body of the commit record of `change`. Throws kConflict if it needs a higher `feature_version`.
   Bytes encode_change(const CatalogChange& change) const;
@@ -57,6 +59,8 @@ struct DatasetCatalog {
     return mix_bits(mix_bits(cluster_hash + position.generation) + dataset.created_sequence) | 1;
   }
   const TableVersion* find_table(const std::string& name, uint64_t sequence = kNeverRemoved - 1) const;
+  // Returns the content hash of a batch's archive, or 0.
+  uint64_t find_batch_archive(uint64_t batch_id_hash) const;
   void visit_groups(const GroupObserver& observer) const;
   // Returns whether `purge` would release or forget anything.
   bool is_purge_effective(const PurgeHistory& purge) const;

@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "coordinator/access/token_routes.h"
 #include "coordinator/space/disk_reports.h"
+#include "coordinator/storage/archive_store.h"
 #include "coordinator/storage/garbage_collector.h"
 #include "coordinator/storage/ingest_service.h"
 #include "coordinator/storage/storage_routes.h"
@@ -51,6 +52,7 @@ struct StorageService::State {
         outputs(catalog, replicas, placement, uploads),
         files(catalog, replicas, config.credentials),
         tables(config, catalog, replicas, placement, uploads, files, store.get_epoch(), rpc_server),
+        archives(catalog, replicas, store, config.credentials),
         collector(catalog, replicas, uploads, outputs, store),
         recovery(catalog, replicas, config.credentials),
         routes(http_server, catalog, replicas, placement, membership, registry, recovery, operations) {
@@ -86,6 +88,7 @@ struct StorageService::State {
   JobOutputStore outputs;
   StoredFileReader files;
   TableStore tables;
+  ArchiveStore archives;
   GarbageCollector collector;
   CatalogRecovery recovery;
   StorageRoutes routes;
@@ -230,6 +233,8 @@ void StorageService::set_jobs_running(bool is_running) { state_->activity.set_jo
 
 DiskSpaceLedger& StorageService::get_disk_space() { return state_->disk_space; }
 
+ArchiveStore& StorageService::get_archives() { return state_->archives; }
+
 void StorageService::delete_surplus_copies(const std::function<bool(GroupId, WorkerId)>& is_scanned) {
   const Lock lock = state_->catalog.acquire_lock();
   if (state_->catalog.is_serving()) state_->planner.delete_surplus_copies(is_scanned);
@@ -289,6 +294,11 @@ void StorageService::delete_output(const std::string& output_id) {
 uint64_t StorageService::get_generation() const {
   const Lock lock = state_->catalog.acquire_lock();
   return state_->catalog.get_catalog().position.generation;
+}
+
+void StorageService::set_batch_generation(uint64_t generation) {
+  const Lock lock = state_->catalog.acquire_lock();
+  state_->catalog.set_batch_generation(generation);
 }
 
 SnapshotHistory StorageService::get_removal_history(const std::string& name) const {

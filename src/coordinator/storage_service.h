@@ -10,6 +10,7 @@
 
 namespace tercet {
 
+class ArchiveStore;
 struct CatalogHistory;
 class DiskSpaceLedger;
 
@@ -42,6 +43,7 @@ class StorageService {
   int64_t get_retention_time() const;
 
   DiskSpaceLedger& get_disk_space();
+  ArchiveStore& get_archives();
 
   // The methods of this block never wait for etcd or the network.
   // Returns, for each group, the workers believed to hold an intact copy, whether up or down. It omits surplus copies.
@@ -77,6 +79,8 @@ class StorageService {
 
   // Returns the catalog's generation, which `cluster recover` raises when it rebuilds the catalog.
   uint64_t get_generation() const;
+  // While the batches' generation differs from it, no output or archive can change, and no snapshot is released.
+  void set_batch_generation(uint64_t generation);
   // Returns the `dataset_id` and the `removals` of the dataset's latest snapshot. The ID is 0 if it does not exist.
   SnapshotHistory get_removal_history(const std::string& name) const;
   uint64_t get_scrub_interval_seconds() const;

@@ -109,6 +109,10 @@ constexpr auto kPermissions = std::to_array<Permission>({
 
     {"access.check_token", kCluster},
     {"access.report_denial", kCluster},
+    {"archive.delete", kCluster},
+    {"archive.list", kCluster},
+    {"archive.read", kCluster},
+    {"archive.write", kCluster},
     {"commit.read_log", kCluster},
     {"commit.read_position", kCluster},
     {"coordinator.read_epoch", kCluster},
@@ -125,6 +129,7 @@ constexpr auto kPermissions = std::to_array<Permission>({
     {"part.relayed_piece", kCluster},
     {"process.probe", kCluster},
     {"process.probe_address", kCluster},
+    {"process.read_feature_versions", kCluster},
     {"storage.next_task", kCluster},
     {"storage.report_disk_failure", kCluster},
     {"storage.sync", kCluster},

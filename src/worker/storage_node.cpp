@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "base/write_pacing.h"
+#include "worker/storage/archive_files.h"
 #include "worker/storage/mirrored_commit_log.h"
 #include "worker/storage/segment_tasks.h"
 
@@ -350,6 +351,7 @@ StorageNode::StorageNode(const ProcessConfig& config, DiskSet& disks, uint64_t i
                          RpcServer& server, RpcClient& client, LeaderConnection& leader)
     : state_(std::make_unique<State>(config, disks, incarnation, memory_bytes, client, leader)) {
   state_->add_handlers(server);
+  add_archive_handlers(server, disks);
   state_->sync_thread = std::jthread(std::bind_front(&State::run_sync_loop, state_.get()));
   state_->task_thread = std::jthread(std::bind_front(&State::run_task_loop, state_.get()));
   if (disks.get_configured_count() > 1)

@@ -130,6 +130,7 @@ size_t count_missing_outputs(StorageService& storage, const BatchSummary& summar
 }
 
 Json list_batches(BatchService& batches, PublicationCache& publications, const HttpRequest& request) {
+  batches.check_restored();
   const bool is_named_only = get_number_parameter(request, "named_only", 0) != 0;
   const uint64_t limit = std::min(get_number_parameter(request, "limit", 100),
                                   get_usable_memory_bytes().value_or(UINT64_MAX) / kUsableBytesPerListedBatch);

@@ -5,6 +5,7 @@
 #include "base/failpoint.h"
 #include "base/json_text.h"
 #include "base/message.h"
+#include "coordinator/jobs/batch_archiving.h"
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/batch_retention.h"
 #include "coordinator/jobs/job_report.h"
@@ -391,13 +392,18 @@ bool BatchRun::store_outcomes() {
   try {
     for (const JobIndex index : abandoned_outputs)
       services_.storage.delete_output(get_output_id(table_->get_submission(), index));
-  } catch (const Error& error) {  // The leader has stopped serving, and `cluster recover` discards all output.
+  } catch (
+      const Error& error) {  // The leader has stopped serving, and the output is collected after `cluster recover`.
     spdlog::warn("output_not_deleted batch={} error={:?}", summary.id, std::string_view(error.what()));
   }
   if (summary.end_unix_ms != 0) plans_.visit_running_plans(&PlanRun::close_ledger);
   BatchStore(services_.store).write_jobs(records, summary);
   summary_write_time_ = Clock::now();
   evaluate_failpoint("job.after_store_outcome");
+  for (JobRecord& record : records) std::string().swap(record.report_text);  // The archive needs their memory.
+  archive_batch(services_, summary);
+  if (const auto& repair = table_->get_submission().repair; repair && summary.end_unix_ms != 0)
+    update_batch_archive(services_, repair->batch_id);
   if (summary.end_unix_ms != 0)
     spdlog::info("batch_ended batch={} milliseconds={}", summary.id, summary.end_unix_ms - summary.submit_unix_ms);
 

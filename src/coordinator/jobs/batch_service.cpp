@@ -13,6 +13,7 @@
 #include "coordinator/jobs/job_report.h"
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
+#include "coordinator/storage/archive_store.h"
 #include "coordinator/storage_service.h"
 #include "migrations/batch_migration.h"
 #include "planning/manifest_resolution.h"
@@ -105,6 +106,7 @@ BatchService::BatchService(const LeaderServices& services) : services_(services)
   const std::optional<uint64_t> stored_generation = store_.read_generation();
   generation_ = stored_generation.value_or(services_.storage.get_generation());
   if (!stored_generation) store_.write_generation(generation_);
+  services_.storage.set_batch_generation(generation_);
   std::vector<BatchSummary> summaries;  // Of the unfinished batches.
   SummaryMigration migration;
   store_.visit_summaries([&](const BatchSummary& summary, FeatureVersion version) {
@@ -132,24 +134,13 @@ BatchService::BatchService(const LeaderServices& services) : services_(services)
   update_retention(services_.storage.get_retention_time());
   set_batch_evictor([this] { evict_batches(); });
   services_.storage.set_job_gateway(*this);
+  archive_thread_ = std::jthread(std::bind_front(&BatchService::run_archive_loop, this));
 }
 
 bool BatchService::is_generation_outdated() const { return generation_ != services_.storage.get_generation(); }
 
-void BatchService::delete_outdated_batches() {
-  const std::scoped_lock generation_lock(generation_mutex_);
-  const uint64_t generation = services_.storage.get_generation();
-  if (generation == generation_) return;
-  while (true) {
-    std::unique_lock lock(mutex_);
-    if (entries_.empty()) break;
-    const auto [id, entry] = *entries_.begin();
-    lock.unlock();
-    if (entry.run) entry.run->cancel_jobs(std::nullopt);
-    delete_batch(id, std::nullopt);
-  }
-  store_.write_generation(generation);
-  generation_ = generation;
+void BatchService::check_restored() const {
+  if (is_generation_outdated()) throw Error(ErrorCode::kUnavailable, "`cluster recover` is restoring the batches");
 }
 
 std::shared_ptr<BatchRun> BatchService::load_batch(const BatchSummary& summary) {
@@ -366,7 +357,6 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
 
 BatchService::SubmitResult BatchService::submit_batch(BatchRequest request) {
   validate_batch_id(request.id);
-  delete_outdated_batches();
   const KeyedMutex::Lock batch_lock(batch_mutexes_, request.id);
   if (!has_batch(request.id)) {
     const std::string token_name = request.owner;
@@ -400,16 +390,15 @@ BatchService::SubmitResult BatchService::submit_batch(BatchRequest request) {
 }
 
 bool BatchService::has_batch(const std::string& id) {
-  if (is_generation_outdated()) return false;
+  check_restored();
   const std::scoped_lock lock(mutex_);
   return entries_.contains(id);
 }
 
 std::shared_ptr<BatchRun> BatchService::get_batch(const std::string& id) {
-  const bool is_outdated = is_generation_outdated();
+  check_restored();
   std::unique_lock lock(mutex_);
-  if (is_outdated || !entries_.contains(id))
-    throw_error(ErrorCode::kNotFound, "batch \"{}\" does not exist or has expired", id);
+  if (!entries_.contains(id)) throw_error(ErrorCode::kNotFound, "batch \"{}\" does not exist or has expired", id);
   Entry& entry = entries_.at(id);
   if (entry.run) return entry.run;
   const BatchSummary summary = entry.get_summary(id);
@@ -451,11 +440,17 @@ std::generator<const BatchSummary&> BatchService::list_batches() {
 }
 
 void BatchService::delete_batch(const std::string& id, std::optional<int64_t> submit_unix_ms) {
+  remove_batch(id, submit_unix_ms);
+  services_.storage.get_archives().wait_until_recorded();
+}
+
+void BatchService::remove_batch(const std::string& id, std::optional<int64_t> submit_unix_ms) {
   const KeyedMutex::Lock batch_lock(batch_mutexes_, id);
   if (prepare_deletion(id, submit_unix_ms)) commit_deletions({&id, 1});
 }
 
 bool BatchService::prepare_deletion(const std::string& id, std::optional<int64_t> submit_unix_ms) {
+  check_restored();
   Entry entry;
   {
     const std::scoped_lock lock(mutex_);
@@ -465,12 +460,14 @@ bool BatchService::prepare_deletion(const std::string& id, std::optional<int64_t
   const BatchSummary summary = entry.get_summary(id);
   if (submit_unix_ms && submit_unix_ms != summary.submit_unix_ms) return false;
   if (summary.end_unix_ms == 0) throw_error(ErrorCode::kConflict, "batch \"{}\" is running; cancel it first", id);
+  services_.storage.get_archives().remove_archive(id);  // First, so that no recovery restores it without its outputs.
   delete_batch_outputs(services_.storage, id);
   return true;
 }
 
 void BatchService::commit_deletions(std::span<const std::string> ids) {
   std::map<std::string, Entry> deleted_entries;  // Keeps the snapshots until the locks are released.
+  services_.storage.get_archives().wait_until_durable();
   store_.delete_batches(ids);
   const std::scoped_lock listing_lock(listing_mutex_);
   const std::scoped_lock lock(mutex_);
@@ -524,7 +521,8 @@ void BatchService::expire_batches() {
   evaluate_failpoint("batch.before_expiry");
   update_output_demand();
   try {
-    delete_outdated_batches();
+    const std::unique_lock generation_lock(generation_mutex_, std::try_to_lock);
+    if (!generation_lock || is_generation_outdated()) return;
     collect_outputs(services_.storage, std::bind_front(&BatchService::owns_output, this));
   } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
     spdlog::debug("collection_postponed error={:?}", std::string_view(error.what()));
@@ -532,7 +530,7 @@ void BatchService::expire_batches() {
   const int64_t retention_time = services_.storage.get_retention_time();
   const auto expire_batch = [&](const std::string& id, std::optional<int64_t> submit_unix_ms) {
     try {
-      delete_batch(id, submit_unix_ms);
+      remove_batch(id, submit_unix_ms);
     } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
       spdlog::debug("expiry_postponed batch={} error={:?}", id, std::string_view(error.what()));
     }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <future>
 #include <generator>
+#include <thread>
 
 #include "base/keyed_mutex.h"
 #include "coordinator/jobs/batch_retention.h"
@@ -48,6 +49,8 @@ class BatchService final : public JobGateway {
   };
   // Idempotent: an existing batch with the same content is returned.
   SubmitResult submit_batch(BatchRequest request);
+  // Throws kUnavailable while `cluster recover` restores the batches. So do submissions, lookups and deletions.
+  void check_restored() const;
   bool has_batch(const std::string& id);
   // Throws kNotFound.
   std::shared_ptr<BatchRun> get_batch(const std::string& id);
@@ -83,11 +86,15 @@ class BatchService final : public JobGateway {
       return run ? run->get_summary() : summary.unpack_summary(id);
     }
   };
-  // Returns whether `cluster recover` has replaced the catalog. All batches are then from a rolled-back etcd, and
-  // hidden.
+  // Returns whether `cluster recover` has replaced the catalog, and the batches have yet to be restored.
   bool is_generation_outdated() const;
-  // Deletes those batches. Throws kUnavailable while one is still ending.
-  void delete_outdated_batches();
+  // These four are in batch_archiving.cpp.
+  std::optional<BatchSummary> find_next_summary(const std::string& id);
+  // Gives each ended batch an archive on every recorder.
+  void repair_archives();
+  // Replaces the batches of an outdated generation by the catalog's. Throws kUnavailable if it has to be repeated.
+  void restore_archived_batches();
+  void run_archive_loop(const std::stop_token& stop_token);
   // States to the ledger what the running jobs have yet to write.
   void update_output_demand();
   bool owns_output(const std::string& id, JobIndex index);
@@ -109,7 +116,9 @@ class BatchService final : public JobGateway {
   // Deletes the oldest evictable batches until the others fit their memory limit. It skips the IDs whose mutex is
   // locked, since its caller may hold one.
   void evict_batches();
-  // Deletes the batch's stored outputs. Returns false if there is no such batch. Requires the mutex of `id`.
+  void remove_batch(const std::string& id, std::optional<int64_t> submit_unix_ms);
+  // Deletes the batch's archive and stored outputs. Returns false if there is no such batch. Requires the mutex of
+  // `id`.
   bool prepare_deletion(const std::string& id, std::optional<int64_t> submit_unix_ms);
   // Completes prepared deletions in one transaction. Requires the mutexes of `ids`.
   void commit_deletions(std::span<const std::string> ids);
@@ -119,7 +128,7 @@ class BatchService final : public JobGateway {
   std::mutex output_demand_mutex_;    // Serializes update_output_demand. Taken before `mutex_`.
   BatchStore store_;
   std::atomic<uint64_t> generation_ = 0;  // As stored.
-  std::mutex generation_mutex_;           // Serializes delete_outdated_batches. Taken first.
+  std::mutex generation_mutex_;           // Serializes restore_archived_batches. Taken first.
   // Of the dataset operations of earlier leaders, with their submit_unix_ms. Constant after construction.
   std::map<std::string, int64_t> orphaned_ids_;
   KeyedMutex batch_mutexes_;  // Serialize the creation and deletion of one ID.
@@ -130,6 +139,7 @@ class BatchService final : public JobGateway {
   bool is_retention_full_ = false;      // Whether the batches that are not evictable reach a limit by themselves.
   bool has_too_many_tables_ = false;    // Of those batches.
   uint64_t retained_memory_bytes_ = 0;  // Of those batches.
+  std::jthread archive_thread_;
 };
 
 }  // namespace tercet

@@ -4,12 +4,15 @@
 
 #include "base/number.h"
 #include "base/stored_record.h"
+#include "catalog/message_compression.h"
 #include "migrations/batch_migration.h"
 
 namespace tercet {
 namespace {
 
 constexpr const char* kGenerationKey = "batches/v2/generation";
+constexpr size_t kMaxPutCount = 64;  // Of one transaction, which is committed once it has kMaxPutBytes.
+constexpr size_t kMaxPutBytes = kMiB;
 
 std::string get_index_key(const std::string& id) { return "batches/v2/index/" + id; }
 std::string get_data_prefix(const std::string& id) { return format_text("batches/v2/data/{}/", id); }
@@ -88,6 +91,33 @@ OutputEncoding BatchStore::read_encoding(const BatchSubmission& batch) {
   const std::optional<Bytes> value = store_.read_value(get_encoding_key(batch.id));
   const EncodingRecord record = value ? decode_stored_record<EncodingRecord>(*value) : EncodingRecord();
   return record.instance_id == batch.instance_id ? record.encoding : OutputEncoding();
+}
+
+std::optional<Bytes> BatchStore::read_archive(const std::string& id) {
+  ArchiveRecord archive{.summary = store_.read_value(get_index_key(id)).value_or(Bytes())};
+  if (archive.summary.empty() || decode_record<BatchSummary>(archive.summary).end_unix_ms == 0) return {};
+  const std::string prefix = get_data_prefix(id);
+  store_.read_prefix(prefix, [&](const std::string& key, const Bytes& value) {
+    (archive.data_values[key.substr(prefix.size())] = compress_message(value)).shrink_to_fit();
+  });
+  return encode_stored_record(archive, ArchiveRecord::kSinceVersion);
+}
+
+BatchSummary BatchStore::write_archive(ByteSpan content) {
+  const auto archive = decode_stored_record<ArchiveRecord>(content);
+  auto summary = decode_record<BatchSummary>(archive.summary);
+  const std::string prefix = get_data_prefix(summary.id);
+  WriteBatch writes{.deleted_prefixes = {prefix}};
+  size_t put_bytes = 0;
+  for (const auto& [key, frame] : archive.data_values) {
+    put_bytes += writes.puts.emplace_back(prefix + key, decompress_message(frame)).second.size();
+    if (writes.puts.size() < kMaxPutCount && put_bytes < kMaxPutBytes) continue;
+    store_.commit_writes(std::exchange(writes, {}));
+    put_bytes = 0;
+  }
+  writes.puts.emplace_back(get_index_key(summary.id), archive.summary);
+  store_.commit_writes(writes);
+  return summary;
 }
 
 void BatchStore::write_generation(uint64_t generation) {

@@ -29,6 +29,12 @@ struct EncodingRecord {
   OutputEncoding encoding;
 };
 
+struct ArchiveRecord {
+  static constexpr FeatureVersion kSinceVersion = 7;
+  Bytes summary;                             // The value of index/BATCH.
+  std::map<std::string, Bytes> data_values;  // By the keys under data/BATCH/. Each is a zstd frame.
+};
+
 class BatchStore {
  public:
   explicit BatchStore(MetadataStore& store) : store_(store) {}
@@ -42,7 +48,11 @@ class BatchStore {
   std::map<JobIndex, PartPlacement> read_placements(const std::string& id);
   std::set<JobIndex> read_publications(const std::string& id);
   OutputEncoding read_encoding(const BatchSubmission& batch);
+  // Returns the entries of an ended batch as its archive, or nothing if it runs or does not exist.
+  std::optional<Bytes> read_archive(const std::string& id);
 
+  // Replaces the entries of the archive's batch, and returns its summary.
+  BatchSummary write_archive(ByteSpan content);
   void write_generation(uint64_t generation);
   void write_batch(const BatchSubmission& record, const BatchSummary& summary);
   // Replaces the submission of a running batch.

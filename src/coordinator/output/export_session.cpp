@@ -1,6 +1,7 @@
 #include "coordinator/output/export_session.h"
 
 #include "base/failpoint.h"
+#include "coordinator/jobs/batch_archiving.h"
 #include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/storage_service.h"
 
@@ -222,7 +223,9 @@ void ExportSession::confirm_publication(JobEntry& job) {
   const bool is_late = job.report.contains(kUnconfirmedPublicationField);
   lock.unlock();
   if (table_.get_submission().repair) store.write_publication(get_exported_batch_id(), job.spec.index);
-  if (is_late) store.write_publication(table_.get_submission().id, job.spec.index);
+  if (!is_late) return;
+  store.write_publication(table_.get_submission().id, job.spec.index);
+  update_batch_archive(services_, table_.get_submission().id);
 }
 
 void ExportSession::publish_job(JobIndex index, const PublishRequest& request) {

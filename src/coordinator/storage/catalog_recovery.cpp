@@ -232,7 +232,7 @@ Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
     catalog_.wait_for_progress(lock, 200ms);
     return unfinished;
   }
-  start_time_.reset();
+  const std::optional<Clock::time_point> start_time = std::exchange(start_time_, {});
   if (!is_forced && reported_count + 1 < worker_count) {
     throw_error(ErrorCode::kConflict,
                 "only {} of {} workers are running, and the others may hold the newest commit records; start them, or "
@@ -247,6 +247,10 @@ Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
   if (const std::string reason = catalog_.describe_missing_confirmation(); !catalog_.is_serving() && !reason.empty()) {
     throw Error(ErrorCode::kConflict, reason);
   }
+  if (!catalog_.are_batches_current()) {
+    start_time_ = start_time;
+    return unfinished;
+  }
   const DatasetCatalog& catalog = catalog_.get_catalog();
   return {{"is_finished", true},
           {"was_rebuilt", std::exchange(was_rebuilt_, false)},
@@ -254,6 +258,8 @@ Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
           {"sequence", catalog.position.sequence},
           {"dataset_count",
            std::ranges::count(catalog.datasets | std::views::values, kNeverRemoved, &Dataset::dropped_sequence)},
+          {"batch_count", catalog.batch_archives.size()},
+          {"lost_batch_count", catalog_.take_lost_batch_count()},
           {"unavailable_segment_count", replicas_.count_segments(GroupHealth::kLost)}};
 }
 

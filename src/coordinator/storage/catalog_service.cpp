@@ -119,6 +119,11 @@ void CatalogService::check_serving() const {
   if (divergence_) throw Error(ErrorCode::kConflict, *divergence_);
 }
 
+void CatalogService::check_batches_current() const {
+  check_serving();
+  if (!are_batches_current()) throw Error(ErrorCode::kUnavailable, "`cluster recover` is restoring the batches");
+}
+
 void CatalogService::report_divergence(std::string_view source, uint64_t sequence) {
   if (divergence_) return;
   divergence_ = format_text(

@@ -66,6 +66,16 @@ class CatalogService {
   // `listener` is called, with the lock, when there are commit records to send.
   void set_record_listener(std::function<void()> listener) { record_listener_ = std::move(listener); }
 
+  // The batches in etcd belong to a generation of the catalog. After a recovery, they are *outdated* until they have
+  // been restored from their archives.
+  void set_batch_generation(uint64_t generation) { batch_generation_ = generation; }
+  bool are_batches_current() const { return batch_generation_ == get_catalog().position.generation; }
+  // Throws as check_serving, or kUnavailable if they are outdated.
+  void check_batches_current() const;
+  // These two count the batches that a restoration has found no archive for.
+  void add_lost_batches(size_t count) { lost_batch_count_ += count; }
+  size_t take_lost_batch_count() { return std::exchange(lost_batch_count_, 0); }
+
   // These five are for `cluster recover`.
   // Reads the workers' names from the configuration file, which can change while this process runs.
   std::set<std::string> read_configured_names() const;
@@ -101,6 +111,8 @@ class CatalogService {
   uint64_t witnessed_index_ = 0;  // At most that of `recorded_position_`.
   uint64_t overdue_index_ = 0;
   Clock::time_point witness_time_;  // When `witnessed_index_` last advanced, or was last not awaited.
+  std::optional<uint64_t> batch_generation_;
+  size_t lost_batch_count_ = 0;
   bool was_seed_awaited_ = false;
   bool is_history_confirmed_ = false;
   bool is_history_accepted_ = false;

@@ -83,7 +83,7 @@ void GarbageCollector::collect_garbage() {
   Lock lock = catalog_.acquire_lock();
   if (!catalog_.is_serving()) return;
   uploads_.expire_leases();
-  purge_history();
+  if (catalog_.are_batches_current()) purge_history();  // A restored batch may hold a snapshot.
   const std::vector<GroupId> garbage = list_garbage();
   const HistoryPosition position = catalog_.get_catalog().position;
   // Neither a recovery nor a newer leader may bring back a reference to a deleted file.

@@ -72,7 +72,7 @@ std::vector<size_t> JobOutputStore::commit_output(Lock& lock, const std::string&
     });
   };
   for (const auto start_time = Clock::now();; catalog_.wait_for_progress(lock, 50ms)) {
-    catalog_.check_serving();
+    catalog_.check_batches_current();
     const auto& outputs = catalog_.get_catalog().outputs;
     if (outputs.contains(output_id) && has_common_part(outputs.at(output_id), segments)) break;
     std::vector<size_t> missing_indexes = stage_segments(output_id, segments);
@@ -100,7 +100,7 @@ std::vector<size_t> JobOutputStore::commit_output(Lock& lock, const std::string&
 void JobOutputStore::delete_output(Lock& lock, const std::string& output_id) {
   close_output(output_id);
   if (!catalog_.get_catalog().outputs.contains(output_id)) return;
-  catalog_.check_serving();
+  catalog_.check_batches_current();
   catalog_.append_change(DeleteOutput{output_id});
   catalog_.wait_until_durable(lock);
 }

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "base/keyed_mutex.h"
+#include "coordinator/storage/catalog_service.h"
+#include "rpc/client.h"
+
+namespace tercet {
+
+// The batch archives: their entries in the catalog, and their copies on the recorders. Jobs also run while only one
+// machine is up, so no method waits for a recorder that is down. Its methods take the catalog's lock.
+class ArchiveStore {
+ public:
+  // Returns an archive from etcd, or nothing if the batch has none.
+  using ContentReader = std::function<std::optional<Bytes>()>;
+  // By worker, the ascending content hashes of its copies.
+  using Inventory = std::map<WorkerId, std::vector<uint64_t>>;
+
+  ArchiveStore(CatalogService& catalog, ReplicaMap& replicas, MetadataStore& store, const Credentials& credentials)
+      : catalog_(catalog), replicas_(replicas), store_(store), client_(credentials, kMiB) {}
+
+  static uint64_t hash_content(ByteSpan content);
+
+  // Returns the content hash that the catalog lists, or 0.
+  uint64_t find_archive(const std::string& batch_id);
+  // Writes the copies, and then lists the archive, unless it was removed meanwhile. With `is_update`, it does nothing
+  // for a batch without one. Returns the workers that have stored it.
+  std::vector<WorkerId> put_archive(const std::string& batch_id, const ContentReader& read_content, bool is_update);
+  // Throws as CatalogService::check_batches_current if the batch has an archive.
+  void remove_archive(const std::string& batch_id);
+  // These two wait for the changes so far. The second gives up if too few recorders are up.
+  void wait_until_durable();
+  void wait_until_recorded();
+
+  // Returns the copies of the recorders that answer, or nothing unless they may differ from the catalog.
+  std::optional<Inventory> start_repair();
+  // Deletes the copies that the catalog does not list. If `inventory` has every recorder, each of them must have all
+  // listed archives by now, and the copies of other workers are deleted.
+  void finish_repair(const Inventory& inventory);
+
+  // Passes each archive that is not in `skipped_hashes`, which ascend, to `consume`. Removes those without an intact
+  // copy on a running worker.
+  void read_archives(std::span<const uint64_t> skipped_hashes, const std::function<void(ByteSpan)>& consume);
+
+ private:
+  struct Peer {
+    WorkerId id = 0;
+    uint32_t domain = 0;
+    std::string address;
+    uint64_t incarnation = 0;
+    size_t failed_disk_count = 0;
+    bool operator==(const Peer&) const = default;
+  };
+
+  // These three need the lock.
+  bool is_enabled() const;
+  std::vector<Peer> list_peers(bool are_recorders);
+  bool are_two_domains_running(std::span<const Peer> peers);
+
+  std::vector<WorkerId> write_copies(std::span<const Peer> peers, uint64_t content_hash, ByteSpan content);
+  std::vector<uint64_t> list_copies(const Peer& peer);
+  std::optional<Bytes> read_copy(const Peer& peer, uint64_t content_hash);
+  void delete_copies(const Peer& peer, std::span<const uint64_t> content_hashes);
+
+  CatalogService& catalog_;
+  ReplicaMap& replicas_;
+  MetadataStore& store_;
+  RpcClient client_;
+  KeyedMutex batch_mutexes_;  // Serialize put_archive.
+  // Guarded by the catalog's lock.
+  std::multiset<uint64_t> pending_hashes_;  // Of the archives that are being written.
+  bool is_repair_due_ = true;
+  // Used by the thread that repairs.
+  std::vector<Peer> repaired_recorders_;
+  Clock::time_point next_repair_time_;
+  std::map<WorkerId, Peer> emptied_peers_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,214 @@
+"""`cluster recover` restores the ended batches, with their results and stored output."""
+
+import numpy as np
+import pytest
+from support.cluster import Cluster, wait_until
+from support.commands import try_command
+from support.storage import (
+    assert_dataset_equals,
+    build_sort_job,
+    count_rows,
+    generate_rows,
+    ingest_rows,
+    kill_workers,
+    read_parts,
+    restart_worker,
+)
+from test_catalog_recovery import list_worker_ids
+from test_rollback_witnesses import TABLES, start_loaded_cluster
+from test_witness_quorum import restore_snapshots, take_snapshots
+from upgrade import create_disks_fixture
+from upgrade.archives import extract_archive
+
+SUM_JOB = {"name": "sum", "kind": "totals", "dataset": "t", "sum": ["value"]}
+JOBS = [SUM_JOB, build_sort_job("t")]
+
+
+def run_named_batch(cluster, run_id, jobs=JOBS, expected_status=0):
+    manifest_path = cluster.write_json({"jobs": jobs})
+    return cluster.run_json("run", manifest_path, "--run-id", run_id, expected_status=expected_status)
+
+
+def show_batch(cluster, run_id):
+    return cluster.run_json("batch", "show", run_id, expected_status=None)
+
+
+def list_batch_ids(cluster):
+    return sorted(batch["batch_id"] for batch in cluster.run_json("batch", "list")["batches"])
+
+
+def list_archives(cluster, worker_id="worker-*"):
+    return list(cluster.cluster_directory.glob(f"data/{worker_id}/**/batches/*"))
+
+
+def erase_control_plane(cluster):
+    process_ids = cluster.list_process_ids("metadata") + cluster.list_process_ids("coordinator")
+    cluster.stop_cluster()
+    for process_id in process_ids:
+        cluster.replace_data_directory(process_id)
+
+
+def assert_output_equals(cluster, run_id, tables):
+    cluster.run_command("export", f"{run_id}.1", "--output", directory := cluster.create_path())
+    assert count_rows(read_parts(directory)) == count_rows(tables)
+
+
+@pytest.mark.parametrize(("coordinator_count", "options"), [(1, []), (3, ["--disks", 2])], ids=["lone", "standbys"])
+def test_a_recovery_keeps_results_and_stored_output(start_cluster, coordinator_count, options):
+    cluster = start_cluster(coordinator_count=coordinator_count, options=options)
+    ingest_rows(cluster, "t", TABLES[0])
+    report = run_named_batch(cluster, "night")
+    run_named_batch(cluster, "deleted")
+    expected_report = show_batch(cluster, "night")
+    cluster.run_command("batch", "delete", "deleted")
+    for _ in range(2):
+        erase_control_plane(cluster)
+        recovery = cluster.run_json("cluster", "recover")
+        assert (recovery["batch_count"], recovery["lost_batch_count"]) == (1, 0)
+        assert list_batch_ids(cluster) == ["night"]
+        assert show_batch(cluster, "night") == expected_report
+        assert_output_equals(cluster, "night", TABLES[:1])
+    ingest_rows(cluster, "t", TABLES[1])
+    assert run_named_batch(cluster, "night") == report | {"is_replayed": True}
+    cluster.run_command("batch", "delete", "night")
+    wait_until(lambda: not list_archives(cluster), "the workers delete the archives")
+
+
+def test_an_etcd_without_the_latest_results_is_not_served(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    run_named_batch(cluster, "kept")
+    run_named_batch(cluster, "deleted")
+    snapshots = take_snapshots(cluster, ["metadata-0"])
+    cluster.run_command("batch", "delete", "deleted")
+    run_named_batch(cluster, "night")
+    expected_report = show_batch(cluster, "night")
+    restore_snapshots(cluster, snapshots)
+    result = try_command(cluster, "cluster", "up")
+    assert result.returncode != 0 and "cluster recover" in result.stderr
+    cluster.run_command("cluster", "recover")
+    assert list_batch_ids(cluster) == ["kept", "night"]
+    assert show_batch(cluster, "night") == expected_report
+    assert_output_equals(cluster, "kept", TABLES[:1])
+
+
+def test_a_batch_that_runs_in_the_old_etcd_keeps_its_later_output(start_cluster):
+    """etcd starts before the workers, so its log is kept, and the leader resumes the batch."""
+    cluster = start_loaded_cluster(start_cluster, 3)
+    cluster.set_failpoint("job.before_commit_output", "pause")
+    process = cluster.start_command("run", cluster.write_json({"jobs": JOBS}), "--run-id", "night")
+    wait_until(lambda: cluster.get_process("coordinator-0")["is_paused"], "the leader stops before the commit")
+    cluster.kill_process("metadata-0")
+    backup_directory = cluster.copy_data_directory("metadata-0")
+    cluster.clear_failpoints()
+    cluster.kill_process("coordinator-0")
+    cluster.run_command("cluster", "up")
+    cluster.finish_command(process)
+    expected_report = show_batch(cluster, "night")
+    cluster.stop_cluster()
+    cluster.replace_data_directory("metadata-0", backup_directory)
+    for process_id in ("metadata-0", "coordinator-0"):
+        cluster.run_command("cluster", "start", process_id, expected_status=None)
+    try_command(cluster, "cluster", "up")
+    assert not cluster.run_json("cluster", "recover")["is_metadata_replaced"]
+    assert show_batch(cluster, "night") == expected_report
+    assert_output_equals(cluster, "night", TABLES[:1])
+
+
+def test_a_restored_batch_is_rerun_on_its_snapshot(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    job = {"name": "count", "kind": "totals", "dataset": "t"}
+    failpoint_path = cluster.set_failpoint("task.before_run", "once sleep 3000")
+    run_named_batch(cluster, "night", [job | {"deadline_seconds": 0.001}], expected_status=1)
+    failpoint_path.unlink(missing_ok=True)
+    cluster.run_command("dataset", "delete", "t", "--where", f"value < {2**62}")
+    erase_control_plane(cluster)
+    cluster.run_command("cluster", "recover")
+    report = cluster.run_json("batch", "rerun", "night", expected_status=None)
+    assert report["jobs"][0]["snapshot"]["record_count"] == len(TABLES[0])
+
+
+def test_an_interrupted_restoration_continues(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    run_ids = [f"night-{index}" for index in range(3)]
+    for run_id in run_ids:
+        run_named_batch(cluster, run_id)
+    erase_control_plane(cluster)
+    failpoint_path = cluster.set_failpoint("recover.after_batch", "once crash")
+    process = cluster.start_command("cluster", "recover")
+    cluster.wait_for_failpoint(failpoint_path)
+    process.kill()
+    process.communicate()
+    cluster.stop_cluster()
+    cluster.run_command("cluster", "recover")
+    assert list_batch_ids(cluster) == run_ids
+    for run_id in run_ids:
+        assert_output_equals(cluster, run_id, TABLES[:1])
+
+
+def test_a_large_result_is_restored(start_cluster):
+    cluster = start_cluster()
+    table = generate_rows(60_000, 0)
+    ingest_rows(cluster, "t", table)
+    job = {"kind": "totals", "dataset": "t", "group_by": ["value"], "limit": 10_000}
+    jobs = [job | {"name": f"j{index}", "where": f"value > {index * 2**60}"} for index in range(6)]
+    report = run_named_batch(cluster, "night", jobs)
+    wait_until(lambda: len(list_archives(cluster)) == 3, "each worker has the archive")
+    assert np.min([path.stat().st_size for path in list_archives(cluster)]) > 512 * 1024  # Three chunks.
+    erase_control_plane(cluster)
+    cluster.run_command("cluster", "recover")
+    assert [job["result"] for job in show_batch(cluster, "night")["jobs"]] == [job["result"] for job in report["jobs"]]
+
+
+def test_damaged_archives_are_skipped_and_a_lost_one_is_counted(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    run_named_batch(cluster, "lost")
+    wait_until(lambda: len(list_archives(cluster)) == 3, "each worker has the archive")
+    lost_paths = list_archives(cluster)
+    run_named_batch(cluster, "kept")
+    wait_until(lambda: len(list_archives(cluster)) == 6, "each worker has both archives")
+    erase_control_plane(cluster)
+    for path in {*lost_paths, *list_archives(cluster, "worker-[01]")}:
+        path.write_bytes(path.read_bytes()[::-1])
+    assert cluster.run_json("cluster", "recover")["lost_batch_count"] == 1
+    assert list_batch_ids(cluster) == ["kept"]
+    assert_output_equals(cluster, "kept", TABLES[:1])
+
+
+def test_archives_follow_the_recorders(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 7)
+    run_named_batch(cluster, "night", [SUM_JOB])
+    kill_workers(cluster, list_worker_ids([0, 1]))
+    restart_worker(cluster, "worker-2")
+    wait_until(lambda: len(list_archives(cluster, "worker-[2-6]")) == 5, "the new recorders have the archive")
+    cluster.run_command("cluster", "up")
+    wait_until(lambda: not list_archives(cluster, "worker-[56]"), "the former recorders delete it")
+    assert len(list_archives(cluster)) == 5
+
+
+def test_a_batch_that_ended_on_one_machine_is_archived_later(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    kill_workers(cluster, list_worker_ids([1, 2]))
+    run_named_batch(cluster, "night", [SUM_JOB])
+    cluster.run_command("cluster", "up")
+    wait_until(lambda: len(list_archives(cluster)) == 3, "each worker has the archive")
+    ingest_rows(cluster, "t", TABLES[1])
+    erase_control_plane(cluster)
+    cluster.replace_data_directory("worker-0")
+    cluster.run_command("cluster", "recover")
+    assert list_batch_ids(cluster) == ["night"]
+    assert_dataset_equals(cluster, "t", TABLES)
+
+
+def test_the_batches_of_the_previous_release_are_archived_after_finalize(tmp_path, request):
+    cluster = Cluster(tmp_path)
+    request.addfinalizer(cluster.close_cluster)
+    extract_archive(cluster, create_disks_fixture.get_archive_path("0.4.0"))
+    cluster.run_command("cluster", "up")
+    reports = {batch_id: show_batch(cluster, batch_id) for batch_id in list_batch_ids(cluster)}
+    assert reports and not list_archives(cluster)
+    cluster.run_command("cluster", "finalize")
+    wait_until(lambda: len(list_archives(cluster, "worker-0")) == len(reports), "the batches are archived")
+    run_named_batch(cluster, "last", [SUM_JOB], expected_status=None)  # Its end waits for all commit records.
+    erase_control_plane(cluster)
+    cluster.run_command("cluster", "recover")
+    assert {batch_id: show_batch(cluster, batch_id) for batch_id in reports} == reports
