@@ -90,6 +90,8 @@ constexpr auto kPermissions = std::to_array<Permission>({
     {"POST /v1/jobs/{job_id}/cancel", kRead, "job.cancel"},
     {"POST /v1/jobs/{job_id}/publish", kRead, "job.publish"},
     {"DELETE /v1/jobs/{job_id}/output", kRead, "job.delete-output"},
+    // The exporters remove only the caller's own exports.
+    {"POST /v1/missed-publications", kRead, "export.replace"},
 
     // The handlers of these methods require a capability.
     {"segment.write", kIngest},
@@ -117,6 +119,8 @@ constexpr auto kPermissions = std::to_array<Permission>({
     {"commit.read_position", kCluster},
     {"coordinator.read_epoch", kCluster},
     {"exchange.read", kCluster},
+    {"export.confirm_missed_publications", kCluster},
+    {"export.list_missed_publications", kCluster},
     {"group.read_file", kCluster},
     {"link.probe", kCluster},
     {"link.report", kCluster},
