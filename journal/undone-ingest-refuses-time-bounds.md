@@ -15,6 +15,5 @@ whose expired records would then be missed.
 
 **Tests.** `test_expiry_secondary_times.py`: `an_undone_ingest_does_not_refuse_later_jobs`, `an_undo_keeps_the_times_of_other_ingests_in_its_partition`.
 
-**Open** if the partition has other ingests, which is usual for an ingest with under 1/16 of the dataset's records, and for `dataset delete` and undos
-by 0.4.0. These need the maxima of the rows that an expiry removes. `test_an_undone_ingest_in_a_shared_partition_does_not_refuse_later_jobs` in
-`tests/test_open_expiry_finds.py` shows it.
+**The rest.** The partition can have other ingests, which is usual for an ingest with under 1/16 of the dataset's records, and `dataset delete` changes no partition.
+An expiry now [measures the rows that it removes](lag-of-earlier-ingests-is-estimated.md), so neither counts. `a_removed_record_in_a_shared_partition_does_not_refuse_later_jobs` tests both.

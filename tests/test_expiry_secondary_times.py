@@ -5,6 +5,7 @@ import pytest
 import test_ingest_before_finalize
 from independent import model
 from support.data import build_table
+from support.failpoint_gate import FailpointBarrier
 from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import DAY_MS, expire_before
 
@@ -154,6 +155,72 @@ def test_a_cluster_that_is_not_finalized_expires_and_checks_bounds(unfinalized_c
     cluster.run_command("cluster", "finalize")
     expire_before(cluster, "flows", FIRST_DAY + 3)
     check_bounds(WATERMARK + DAY_MS)
+
+
+@pytest.mark.parametrize("is_ingested_before_finalize", [True, False])
+def test_an_expiry_records_the_exact_times_of_its_records(unfinalized_cluster, is_ingested_before_finalize):
+    cluster = unfinalized_cluster
+    if not is_ingested_before_finalize:
+        cluster.run_command("cluster", "finalize")
+    end_times = ingest_month(cluster, "flows")
+    cluster.wait_until_healthy()
+    cluster.run_command("cluster", "finalize")
+    end_times = np.append(end_times, ingest_flows(cluster, "flows", [WATERMARK + 23 * HOUR_MS], 2 * HOUR_MS))
+    for day, last_time in [(2, WATERMARK + 4 * HOUR_MS), (3, WATERMARK + 25 * HOUR_MS)]:
+        expire_before(cluster, "flows", FIRST_DAY + day)
+        cluster.stop_cluster()
+        cluster.run_command("cluster", "up")
+        for column in COLUMNS:
+            assert_refused(cluster, "flows", column, f"{column} >= {last_time}")
+            assert count_records(cluster, "flows", f"{column} > {last_time}") == sum(end_times > last_time)
+
+
+@pytest.mark.parametrize("removal", ["undo", "delete"])
+def test_a_removed_record_in_a_shared_partition_does_not_refuse_later_jobs(cluster, removal):
+    dataset = f"removed-{removal}"
+    ingest_flows(cluster, dataset, [FIRST_DAY * DAY_MS] * 100, 1)
+    ingest_flows(cluster, dataset, [FIRST_DAY * DAY_MS], 1)  # Its partition has under 1/16 of the records.
+    ingest_wrong_export_time(cluster, dataset)
+    arguments = ["wrong"] if removal == "undo" else ["--where", f"export_time = {NTP_ROLLOVER_TIME}"]
+    cluster.run_command("dataset", removal, dataset, *arguments)
+    last_time = (FIRST_DAY + 100) * DAY_MS
+    ingest_flows(cluster, dataset, [last_time], 1)
+    for day in (70, 71):
+        expire_before(cluster, dataset, FIRST_DAY + day)
+        assert count_records(cluster, dataset, f"export_time >= {last_time}") == 1
+
+
+def test_an_expiry_measures_an_added_column_and_a_concurrent_ingest(start_cluster):
+    cluster, schema = start_cluster(), {"start_time": "timestamp"}
+    cluster.ingest_table("t", build_table(schema, {"start_time": [WATERMARK - DAY_MS, WATERMARK + DAY_MS]}), schema)
+    default = model.format_value("timestamp", WATERMARK + HOUR_MS)
+    cluster.run_command("dataset", "add-column", "t", "export_time", "--type", "timestamp", "--default", default)
+    expire_before(cluster, "t", FIRST_DAY + 2)
+    assert_refused(cluster, "t", "export_time", f"export_time >= {WATERMARK + HOUR_MS}")
+    assert count_records(cluster, "t", f"export_time > {WATERMARK + HOUR_MS}") == 0
+
+    ingest_flows(cluster, "flows", [WATERMARK - DAY_MS, WATERMARK + DAY_MS], 1)
+    gate = FailpointBarrier(cluster, "expiry.before_measurement")
+    process = cluster.start_command("dataset", "expire", "flows", "--before", WATERMARK)
+    gate.wait_for_thread()
+    (last_time,) = ingest_flows(cluster, "flows", [WATERMARK - 1], 5 * HOUR_MS)
+    gate.release_thread()
+    cluster.finish_command(process)
+    assert_refused(cluster, "flows", "export_time", f"export_time >= {last_time}")
+    assert count_records(cluster, "flows", f"export_time > {last_time}") == 1
+
+
+def test_an_expiry_of_unreadable_records_takes_an_upper_bound(unfinalized_cluster):
+    cluster = unfinalized_cluster
+    ingest_month(cluster, "flows")
+    cluster.wait_until_healthy()
+    cluster.run_command("cluster", "finalize")
+    last_time = (FIRST_DAY + 40) * DAY_MS
+    ingest_flows(cluster, "flows", [last_time], 1)
+    cluster.set_failpoint("expiry.before_measurement", "error")
+    expire_before(cluster, "flows", FIRST_DAY + 2)
+    assert_refused(cluster, "flows", "export_time", f"export_time >= {WATERMARK + 4 * HOUR_MS}")
+    assert count_records(cluster, "flows", f"export_time >= {last_time}") == 1
 
 
 @mark_open_bug("before feature version 7, the times of skipped records are not stored")

@@ -220,6 +220,12 @@ struct SetBatchArchive {
   uint64_t batch_id_hash = 0;
   uint64_t content_hash = 0;  // 0 removes it.
 };
+// The latest secondary times of the rows that the preceding change, an expiry, has removed.
+struct SetExpiredTimes {
+  static constexpr FeatureVersion kSinceVersion = 7;
+  std::string dataset;
+  TimeMaxima times;
+};
 
 // The order of the alternatives is part of the stored format.
 using CatalogChange =
@@ -227,6 +233,6 @@ using CatalogChange =
                  PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput, StorageSettings, SetRecorders,
                  CopysetTable, RenameOutput, OperationReceipt, RegisterWorker, RemoveWorker, SetRetentionTime,
                  StartSequence, RaiseFeatureVersion, WriteRegistry, SetSortKey, AddColumn, SetTable, SetChecksumKey,
-                 SetRequestTime, SetToken, SetBatchArchive>;
+                 SetRequestTime, SetToken, SetBatchArchive, SetExpiredTimes>;
 
 }  // namespace tercet

@@ -33,13 +33,14 @@ void mark_ingests_untracked(IngestHistory& ingests) {
   ingests.untracked_ingest_count = ingests.ingest_count;
 }
 
-// Starts a partition whenever the last one holds 1/16 of the records.
+// Starts a partition whenever the last one holds 1/16 of the records, or lacks the lags that the ingest has.
 void add_summary(Dataset& dataset, const CommitIngest& change, uint64_t sequence) {
   std::vector<SummaryPartition>& summaries = dataset.summaries;
   if (change.ingest.record_count == 0) return;
   uint64_t total_count = 0;
   for (const SummaryPartition& partition : summaries) total_count += partition.record_count;
   if (summaries.empty() || summaries.back().removed_sequence != kNeverRemoved ||
+      summaries.back().summary.max_lags.size() < change.summary.max_lags.size() ||
       (summaries.back().record_count * 16 >= total_count && summaries.size() < kMaxSummaryCount)) {
     summaries.push_back({.added_sequence = sequence});
   }
@@ -76,13 +77,13 @@ void apply_watermark(Dataset& dataset, const ReplaceGroups& change, uint64_t seq
 }
 
 // Covers the partitions with a time below the watermark of `sequence`, including the expired ones until their purge.
-TimeMaxima compute_partition_times(const Dataset& dataset, uint64_t sequence) {
+TimeMaxima compute_partition_times(const Dataset& dataset, uint64_t sequence, const auto& compute_times) {
   const Word watermark = dataset.get_watermark(sequence);
   TimeMaxima times;
   for (const SummaryPartition& partition : dataset.summaries) {
     if (partition.added_sequence <= sequence && !is_undone(partition, sequence) &&
         partition.summary.bounds[*find_time_word(dataset.schema)].minimum < watermark)
-      merge_time_maxima(times, compute_expired_times(dataset.schema, partition.summary, watermark));
+      merge_time_maxima(times, compute_times(dataset.schema, partition.summary, watermark));
   }
   return times;
 }
@@ -350,13 +351,18 @@ TimeMaxima Dataset::get_expired_times(uint64_t sequence) const {
       std::ranges::find_if(summaries, [&](const auto& partition) { return !is_undone(partition, sequence); });
   if (watermark == 0 || oldest == summaries.end()) return {};
   // The oldest remaining partition is a sample of those that were purged.
-  TimeMaxima times = compute_expired_times(schema, oldest->summary, watermark);
-  merge_time_maxima(times, compute_partition_times(*this, sequence));
+  TimeMaxima times = estimate_expired_times(schema, oldest->summary, watermark);
+  merge_time_maxima(times, compute_partition_times(*this, sequence, estimate_expired_times));
   return times;
 }
 
 void Dataset::record_expiry_times(uint64_t sequence) {
-  add_expired_times(*this, sequence, compute_partition_times(*this, sequence));
+  add_expired_times(*this, sequence, compute_partition_times(*this, sequence, compute_expired_times));
+}
+
+void Dataset::set_expiry_times(uint64_t sequence, TimeMaxima times) {
+  expired_times.erase(sequence);
+  add_expired_times(*this, sequence, std::move(times));
 }
 
 void Dataset::record_skipped_times(const CommitIngest& change, uint64_t sequence) {

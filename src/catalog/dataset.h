@@ -130,6 +130,8 @@ struct Dataset {
   // Each updates `expired_times` after the change with `sequence` has been applied. They need feature version 7.
   void record_expiry_times(uint64_t sequence);
   void record_skipped_times(const CommitIngest& change, uint64_t sequence);
+  // Replaces what record_expiry_times has derived from the summaries by the measured `times`.
+  void set_expiry_times(uint64_t sequence, TimeMaxima times);
   void drop_groups(uint64_t sequence);
   // Returns whether purge_groups would release a group.
   bool has_purgeable_group(uint64_t sequence, std::span<const uint64_t> pins) const;

@@ -80,6 +80,10 @@ struct ChangeApplier {
       get_dataset(change.dataset).record_expiry_times(catalog.position.sequence);
   }
 
+  void operator()(const SetExpiredTimes& change) const {
+    get_dataset(change.dataset).set_expiry_times(catalog.position.sequence, change.times);
+  }
+
   void operator()(const DropDataset& change) const {
     Dataset& dataset = get_dataset(change.dataset);
     dataset.drop_groups(++catalog.position.sequence);

@@ -142,7 +142,15 @@ struct MatchTask {
   DeletionRule rule;
 };
 
-using StorageTask = std::variant<CopyTask, VerifyTask, RewriteTask, AssembleTask, MatchTask>;
+// Finds the latest secondary times of a group's rows below `watermark`. It reads only the words of the times.
+struct MeasureTimesTask {
+  static constexpr FeatureVersion kSinceVersion = 7;
+  DatasetGroup source;
+  Schema schema;
+  Word watermark = 0;
+};
+
+using StorageTask = std::variant<CopyTask, VerifyTask, RewriteTask, AssembleTask, MatchTask, MeasureTimesTask>;
 
 struct StorageTaskResult {
   uint64_t task_id = 0;
@@ -158,6 +166,8 @@ struct StorageTaskResult {
   uint64_t last_deleted_sequence = 0;           // Of the latest ingest that lost a row.
   ErrorCode error_code = ErrorCode::kInternal;  // Of `error`.
   MatchCounts match_counts;                     // Of a MatchTask.
+  SinceVersion<7> since_version_7;
+  TimeMaxima expired_times;  // Of a MeasureTimesTask.
 };
 
 // A worker runs one task at a time, so a task that this request does not report was lost.

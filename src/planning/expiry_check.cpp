@@ -36,7 +36,7 @@ TimeMaxima list_affected_times(const DatasetProfile& dataset) {
   TimeMaxima times = dataset.expired_times;
   // A profile of feature version 6 cannot store them, so the retained records serve as a sample.
   if (times.empty() && !dataset.summary.bounds.empty())
-    times = compute_expired_times(dataset.schema, dataset.summary, *dataset.watermark);
+    times = estimate_expired_times(dataset.schema, dataset.summary, *dataset.watermark);
   if (is_link_log(dataset.schema) && dataset.truncation_watermark == 0) {
     const std::optional<ColumnTerm> term = find_end_time_term(dataset.schema);
     const bool is_end_time_folded =

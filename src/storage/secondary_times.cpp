@@ -20,6 +20,15 @@ std::vector<uint32_t> list_timestamp_words(const Schema& schema) {
 
 }  // namespace
 
+std::vector<uint32_t> list_time_source_words(const Schema& schema) {
+  std::vector<uint32_t> words = list_timestamp_words(schema);
+  if (const std::optional<ColumnTerm> term = find_end_time_term(schema))
+    words.append_range(term->list_source_words(schema));
+  return words;
+}
+
+bool has_second_timestamp(const Schema& schema) { return list_timestamp_words(schema).size() > 1; }
+
 void add_secondary_times(RecordSummary& summary, const Schema& schema, BlockView& block, Word watermark) {
   const std::vector<uint32_t> words = list_timestamp_words(schema);
   if (words.empty()) return;
@@ -54,7 +63,8 @@ TimeMaxima compute_expired_times(const Schema& schema, const RecordSummary& summ
   for (const uint32_t word : words) {
     const WordBounds bounds = summary.bounds[word];
     Word lag = std::max(compute_lag(bounds.minimum, times.minimum), compute_lag(bounds.maximum, times.maximum));
-    if (summary.max_lags.contains(word)) raise_maximum(lag, summary.max_lags.at(word));
+    if (word != words.front())
+      raise_maximum(lag, summary.max_lags.contains(word) ? summary.max_lags.at(word) : UINT64_MAX);
     maxima[word] = lag < compute_lag(bounds.maximum, last_time) ? last_time + lag : bounds.maximum;
   }
   if (const std::optional<ColumnTerm> term = find_end_time_term(schema)) {
@@ -63,6 +73,11 @@ TimeMaxima compute_expired_times(const Schema& schema, const RecordSummary& summ
   }
   maxima.erase(words.front());
   return maxima;
+}
+
+TimeMaxima estimate_expired_times(const Schema& schema, RecordSummary summary, Word watermark) {
+  for (const uint32_t word : list_timestamp_words(schema)) summary.max_lags.try_emplace(word);
+  return compute_expired_times(schema, summary, watermark);
 }
 
 }  // namespace tercet

@@ -8,10 +8,16 @@ namespace tercet {
 
 inline constexpr FeatureVersion kSecondaryTimesVersion = 7;
 
+// Returns the columns' words that add_secondary_times reads, the first timestamp column's first.
+std::vector<uint32_t> list_time_source_words(const Schema& schema);
+bool has_second_timestamp(const Schema& schema);
+
 // Updates `max_lags` and `skipped_times` with a block of an ingest's input, whose rows below `watermark` are skipped.
 void add_secondary_times(RecordSummary& summary, const Schema& schema, BlockView& block, Word watermark);
 // Returns upper bounds on the secondary times that the records of `summary` have if their time is below `watermark`.
-// Without `max_lags`, as before kSecondaryTimesVersion, a column's lag is estimated from its bounds.
 TimeMaxima compute_expired_times(const Schema& schema, const RecordSummary& summary, Word watermark);
+// The same, but no upper bound for a summary without `max_lags`, as before kSecondaryTimesVersion: it estimates each
+// column's lag from its bounds. For a sample of records that no longer exist.
+TimeMaxima estimate_expired_times(const Schema& schema, RecordSummary summary, Word watermark);
 
 }  // namespace tercet

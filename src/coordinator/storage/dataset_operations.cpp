@@ -14,6 +14,7 @@
 #include "record/filter_bounds.h"
 #include "record/filter_graph.h"
 #include "record/value.h"
+#include "storage/secondary_times.h"
 
 namespace tercet {
 namespace {
@@ -284,7 +285,16 @@ Json DatasetOperations::expire_records(const OperationScope& scope, const Expiry
   if (is_link_log(dataset.schema) && dataset.totals.time_bounds.minimum < request.watermark) {
     return run_net_sort(scope, build_fold_sort(scope.dataset, dataset.schema, request.watermark), request.watermark);
   }
-  return commit_change(scope, {.dataset = scope.dataset, .watermark = request.watermark}, *delete_rows(scope, rule));
+  // The summaries bound `end_time` by the longest duration. For another timestamp, they lack the lags of ingests from
+  // before kSecondaryTimesVersion, and include deleted rows.
+  const auto rewriter = delete_rows(scope, rule, [&](GroupRewriter& target) {
+    if (catalog_.get_catalog().feature_version >= kSecondaryTimesVersion && has_second_timestamp(dataset.schema))
+      target.measure_expired_times(dataset.schema);
+  });
+  Json response = commit_change(scope, {.dataset = scope.dataset, .watermark = request.watermark}, *rewriter);
+  if (const std::optional<TimeMaxima> times = rewriter->get_expired_times())
+    catalog_.append_change(SetExpiredTimes{scope.dataset, *times});
+  return response;
 }
 
 Json DatasetOperations::net_records(const OperationScope& scope) {

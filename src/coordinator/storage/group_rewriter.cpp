@@ -1,14 +1,18 @@
 #include "coordinator/storage/group_rewriter.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "base/failpoint.h"
 #include "base/parallel.h"
+#include "storage/secondary_times.h"
 
 namespace tercet {
 namespace {
 
 constexpr Duration kProgressTimeout = 60s;
+constexpr Duration kMeasurementTimeout = 10s;
 constexpr Duration kFullDiskTimeout = 5s;
 // The reservations of finished steps end within this time.
 constexpr Duration kBookingTimeout = DiskSpaceLedger::kReportDelay + 2s;
@@ -62,8 +66,31 @@ void GroupRewriter::queue_rewrite(std::vector<RewriteInput> inputs, const Deleti
   steps_.push_back({.task = std::move(task), .placement = placement, .replaced = std::move(replaced)});
 }
 
+void GroupRewriter::measure_expired_times(const Schema& schema) {
+  measured_schema_ = schema;
+  // Without any entry, the times would count as unknown.
+  expired_times_.try_emplace(list_time_source_words(schema).at(1));
+}
+
+std::optional<TimeMaxima> GroupRewriter::get_expired_times() const {
+  return measured_schema_ ? std::optional(expired_times_) : std::nullopt;
+}
+
+void GroupRewriter::abandon_stalled_measurement() {
+  const auto is_measurement = [](const Step& step) { return std::holds_alternative<MeasureTimesTask>(step.task); };
+  const auto is_stalled = [&](const Step& step) {
+    return is_measurement(step) && step.state == StepState::kWaiting &&
+           (step.start_count > 0 || list_up_holders(std::get<MeasureTimesTask>(step.task).source.info.id).empty());
+  };
+  if (Clock::now() - progress_time_ < kMeasurementTimeout || std::ranges::none_of(steps_, is_stalled)) return;
+  spdlog::warn("expired_times_not_measured error={:?}", last_error_);
+  measured_schema_.reset();
+  steps_.remove_if(is_measurement);
+}
+
 void GroupRewriter::delete_rows(const DatasetGroup& group, const DeletionRule& rule) {
   const GroupId id = group.info.id;
+  if (measured_schema_) steps_.push_back({.task = MeasureTimesTask{group, *measured_schema_, rule.watermark.value()}});
   if (rule.deletes_all_rows(group)) {
     deleted_groups_.push_back(id);
     last_deleted_sequence_ = std::max(last_deleted_sequence_, group.ingest_sequences.last);
@@ -302,7 +329,8 @@ void GroupRewriter::start_attempts(Step& step, AssembleTask task) {
   }
 }
 
-void GroupRewriter::start_attempts(Step& step, MatchTask task) {
+template <class Task>
+void GroupRewriter::start_attempts(Step& step, Task task) {
   const GroupId id = task.source.info.id;
   const WorkerList holders = list_up_holders(id);
   if (holders.empty()) return;
@@ -345,6 +373,7 @@ void GroupRewriter::finish_step(Step& step, const StorageTaskResult& result, std
   if (step.was_finished) return;
   step.was_finished = true;
   last_deleted_sequence_ = std::max(last_deleted_sequence_, result.last_deleted_sequence);
+  merge_time_maxima(expired_times_, result.expired_times);
   progress_time_ = Clock::now();
   if (result.is_source_unchanged) step.replaced.clear();
   if (!result.match_counts.empty()) {
@@ -424,9 +453,12 @@ bool GroupRewriter::advance_steps() {
       std::min(kRunningStepsPerWorker * services_.replicas.get_worker_count(),
                running_count + std::max(kMinStartsPerPoll, kStartsPerPollInterval * interval_count));
   const bool has_blocked_step = std::ranges::any_of(steps_, &Step::is_blocked);
-  bool is_complete = true;
   for (Step& step : steps_) {
     if (step.state == StepState::kRunning) collect_attempts(step);
+  }
+  abandon_stalled_measurement();
+  bool is_complete = true;
+  for (Step& step : steps_) {
     if (step.state == StepState::kFinished && check_output(step) && try_book_space(step)) continue;
     is_complete = false;
     if (step.state != StepState::kWaiting || running_count >= max_running_count || is_overdue()) continue;

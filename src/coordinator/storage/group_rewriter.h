@@ -31,6 +31,10 @@ class GroupRewriter {
   GroupRewriter(const GroupRewriter&) = delete;
   ~GroupRewriter();
 
+  // Makes delete_rows also measure the secondary times of the rows below a rule's watermark. `schema` has a second
+  // timestamp.
+  void measure_expired_times(const Schema& schema);
+
   // The next seven methods only queue their steps.
   // Replaces `group` by the rows that `rule` keeps. Of a large group, only the members that lose rows are rewritten.
   void delete_rows(const DatasetGroup& group, const DeletionRule& rule);
@@ -57,12 +61,14 @@ class GroupRewriter {
   void describe_change(ReplaceGroups& change) const;
   // Returns the sequence of the latest ingest that loses a row, or 0. Valid when describe_change is.
   uint64_t get_last_deleted_sequence() const { return last_deleted_sequence_; }
+  // Valid when describe_change is. Returns nothing without measure_expired_times, or if a group was unreadable.
+  std::optional<TimeMaxima> get_expired_times() const;
 
  private:
   enum class StepState : uint8_t { kWaiting, kRunning, kFinished };
 
   struct Step {
-    std::variant<RewriteTask, AssembleTask, MatchTask> task;
+    std::variant<RewriteTask, AssembleTask, MatchTask, MeasureTimesTask> task;
     GroupPlacement placement;
     std::vector<GroupId> replaced;
     StepState state = StepState::kWaiting;
@@ -96,7 +102,11 @@ class GroupRewriter {
   std::optional<WorkerId> choose_writer(const Step& step, std::span<const WorkerId> holders);
   void start_attempts(Step& step, RewriteTask task);
   void start_attempts(Step& step, AssembleTask task);
-  void start_attempts(Step& step, MatchTask task);
+  // For a task that only reads its `source`.
+  template <class Task>
+  void start_attempts(Step& step, Task task);
+  // An expiry also removes groups that no worker can read, so it ends a measurement that makes no progress.
+  void abandon_stalled_measurement();
   void collect_attempts(Step& step);
   void finish_step(Step& step, const StorageTaskResult& result, std::span<const ReplicaReceipt> receipts);
   // Returns whether the step's output is durable, and repeats the step if it is unlikely to become so.
@@ -117,6 +127,8 @@ class GroupRewriter {
   std::vector<GroupId> deleted_groups_;
   std::vector<DatasetGroup> staged_groups_;
   uint64_t last_deleted_sequence_ = 0;
+  std::optional<Schema> measured_schema_;
+  TimeMaxima expired_times_;
   size_t peak_copy_count_ = 0;  // Of all new groups.
   Clock::time_point progress_time_ = Clock::now();
   std::string last_error_;

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "record/filter.h"
+#include "storage/secondary_times.h"
 #include "storage/segment_builder.h"
 
 namespace tercet {
@@ -191,39 +192,63 @@ class TaskRunner {
   void operator()(const MatchTask& task) {
     evaluate_failpoint("deletion.before_match");
     FilterSet& filters = parse_filter(*task.rule.filter);
-    const GroupId group = task.source.info.id;
-    std::vector<GroupMember> members = read_own_members(task.source);
+    const auto select_words = [&](BlockView& bounds, std::span<uint8_t> is_needed) {
+      filters.start_block(bounds);
+      if (!filters.can_select_rows(0)) return;
+      filters.mark_needed_words(0, is_needed);
+      is_needed.back() = 1;  // The bounds can show that all rows match.
+    };
+    read_own_blocks(task.source, task.rule.filter->schema, select_words, [&](BlockView& block, SegmentId segment) {
+      filters.start_block(block);
+      if (const size_t count = filters.count_rows(0)) result_.match_counts[segment] += count;
+    });
+  }
+
+  void operator()(const MeasureTimesTask& task) {
+    evaluate_failpoint("expiry.before_measurement");
+    const std::vector<uint32_t> words = list_time_source_words(task.schema);
+    const auto select_words = [&](BlockView& bounds, std::span<uint8_t> is_needed) {
+      if (bounds.get_bounds(words.front()).minimum >= task.watermark) return;
+      for (const uint32_t word : words) is_needed[word] = 1;
+    };
+    RecordSummary summary;
+    read_own_blocks(task.source, task.schema, select_words, [&](BlockView& block, SegmentId) {
+      add_secondary_times(summary, task.schema, block, task.watermark);
+    });
+    result_.expired_times = std::move(summary.skipped_times);
+  }
+
+ private:
+  // Visits the blocks of this worker's copy of `source` in which `select_words` needs a word.
+  void read_own_blocks(const DatasetGroup& source, const Schema& schema,
+                       const std::function<void(BlockView& bounds, std::span<uint8_t> is_needed)>& select_words,
+                       const std::function<void(BlockView& block, SegmentId segment)>& visit_block) {
+    const GroupId group = source.info.id;
+    std::vector<GroupMember> members = read_own_members(source);
     const auto claim_segment = [&]() -> std::optional<ScanSegment> {
       if (members.empty()) return std::nullopt;
       const SegmentInfo info = members.back().info;
       members.pop_back();
       return ScanSegment{info, disk_->groups.get_member_path(group, info.id)};
     };
-    const auto select_words = [&](BlockView& bounds, std::span<uint8_t> is_needed) {
-      report_progress();
-      filters.start_block(bounds);
-      if (!filters.can_select_rows(0)) return;
-      filters.mark_needed_words(0, is_needed);
-      is_needed.back() = 1;  // The bounds can show that all rows match.
-    };
     ScanCounters counters;
     ReadPlan plan{.claim_segment = claim_segment,
-                  .select_words = select_words,
+                  .select_words =
+                      [&](BlockView& bounds, std::span<uint8_t> is_needed) {
+                        report_progress();
+                        select_words(bounds, is_needed);
+                      },
                   .counters = counters,
-                  .default_words = task.rule.filter->schema.list_default_words()};
-    SegmentReader reader(get_unlimited_budget(), task.rule.filter->schema.get_word_count(), plan);
+                  .default_words = schema.list_default_words()};
+    SegmentReader reader(get_unlimited_budget(), schema.get_word_count(), plan);
     try {
-      while (BlockView* block = reader.read_next_block()) {
-        filters.start_block(*block);
-        if (const size_t count = filters.count_rows(0)) result_.match_counts[reader.get_segment_id()] += count;
-      }
+      while (BlockView* block = reader.read_next_block()) visit_block(*block, reader.get_segment_id());
     } catch (const SegmentError&) {
       result_.damaged_sources.emplace_back(group, local_.worker);
       throw;
     }
   }
 
- private:
   FilterSet& parse_filter(const RecordFilter& filter) {
     return filters_.emplace(get_unlimited_budget(), filter.schema, std::span(&filter.where, 1));
   }
