@@ -29,8 +29,7 @@ class BucketStager final : public PartStager {
       : staging_(std::move(staging)), part_name_(format_part_name(index, target)), task_id_(task_id), index_(index) {}
 
   FileDestination add_part_file(const PartFile& file) override {
-    return file.is_of_kept_day() ? add_temporary_file()
-                                 : add_file(shorten_partition(file.partition, target) + part_name_);
+    return file.is_of_kept_day() ? add_temporary_file() : add_file(shorten_partition(file.partition) + part_name_);
   }
 
   void stage_part(PartFiles files, uint64_t, uint32_t report_hash) override {
