@@ -143,9 +143,6 @@ void JobExport::open_directory(const PartListing& job) {
   const std::vector<DirectorySite> sites = lock_directories();
   if (const auto job_id = kind_ == ExportKind::kRepair ? find_replacing_job(job, sites) : std::nullopt)
     throw_error(ErrorCode::kInvalidInput, "{} now holds the export of job {:?}", target_.directory, *job_id);
-  const std::string& published_id = sites[0].inventory.published.export_id;
-  check_input(job.layout->partition_levels.empty() || published_id.empty() || published_id == target_.export_id,
-              "{} holds a partitioned export, which is not replaced", target_.directory);
   may_be_committed_ = std::ranges::any_of(sites, &DirectoryInventory::has_assembly, &DirectorySite::inventory);
   const std::unique_ptr<ExportStore> store = open_export_store(target_);
   store->remove_abandoned_files();
