@@ -262,6 +262,8 @@ bool ExportDirectory::has_valid_content(const Json& part, bool is_hash_required)
 DirectoryInventory ExportDirectory::read_inventory() const {
   DirectoryInventory inventory;
   if (!fs::exists(directory_)) return inventory;
+  std::error_code error;
+  inventory.has_temporary_files = fs::exists(get_exchange_path(directory_), error);
   if (fs::exists(staging_)) {
     inventory.has_temporary_files = true;
     for (const auto& [index, part] : list_staged_parts(staging_)) {
@@ -373,8 +375,7 @@ void ExportDirectory::publish_export(const std::set<uint32_t>& indexes) const {
     throw_error(ErrorCode::kIo, "{} is missing", (assembly_ / kExportManifestName).string());
   }
   evaluate_failpoint("export.after_manifest");
-  // The replaced version stays at the exchange path until the next export, for readers that have opened it.
-  remove_staging_tree(staging_);
+  remove_staging();
 }
 
 void ExportDirectory::remove_staging() const {
