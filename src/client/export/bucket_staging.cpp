@@ -26,15 +26,10 @@ std::string get_upload_record_url(const BucketStaging& staging, const Path& name
 class BucketStager final : public PartStager {
  public:
   BucketStager(BucketStaging staging, const ExportTarget& target, uint64_t task_id, uint32_t index)
-      : staging_(std::move(staging)),
-        target_(target),
-        part_name_(format_part_name(index, target)),
-        task_id_(task_id),
-        index_(index) {}
+      : staging_(std::move(staging)), part_name_(format_part_name(index, target)), task_id_(task_id), index_(index) {}
 
   FileDestination add_part_file(const PartFile& file) override {
-    return file.is_of_kept_day() ? add_temporary_file()
-                                 : add_file(shorten_partition(file.partition, target_) + part_name_);
+    return file.is_of_kept_day() ? add_temporary_file() : add_file(shorten_partition(file.partition) + part_name_);
   }
 
   void stage_part(PartFiles files, uint64_t, uint32_t report_hash) override {
@@ -91,7 +86,6 @@ class BucketStager final : public PartStager {
   }
 
   BucketStaging staging_;
-  ExportTarget target_;
   std::string part_name_;
   uint64_t task_id_;
   uint32_t index_;

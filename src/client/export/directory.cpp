@@ -300,8 +300,8 @@ void ExportDirectory::move_staged_parts(const std::set<uint32_t>& indexes) const
     for (size_t file_index = 0; const PartFile& file : part.files) {
       // An interrupted call may have moved some of the files.
       if (const Path path = part.get_file_path(file_index++); fs::exists(path))
-        move_part_file(path, get_hidden_path(assembly_ / (shorten_partition(file.partition, target_) +
-                                                          format_part_name(index, target_))));
+        move_part_file(
+            path, get_hidden_path(assembly_ / (shorten_partition(file.partition) + format_part_name(index, target_))));
     }
     evaluate_failpoint("export.after_install");
   }

@@ -82,7 +82,7 @@ Json build_manifest(const PartListing& job, const ExportTarget& target, const st
   uint64_t record_count = 0;
   std::set<std::string_view> partitions;
   for (const auto& [index, site_index, file] : content.files) {
-    const std::string directory = shorten_partition(file.partition, target);
+    const std::string directory = shorten_partition(file.partition);
     Json& part = parts.emplace_back(Json{{"file", directory + format_part_name(index, target)},
                                          {"record_count", file.record_count},
                                          {"size_bytes", file.size}});

@@ -56,7 +56,7 @@ std::map<uint32_t, PartFiles> list_manifest_parts(const Json& manifest, const au
 
 }  // namespace
 
-std::string shorten_partition(std::string_view partition, const ExportTarget& target) {
+std::string shorten_partition(std::string_view partition) {
   std::string path;
   for (const auto level : std::views::split(partition, '/')) {
     std::string_view name(level);
@@ -68,7 +68,7 @@ std::string shorten_partition(std::string_view partition, const ExportTarget& ta
       while ((name[size] & 0xC0) == 0x80 || name.substr(size - 2, 2).contains('%')) --size;
       name = name.substr(0, size);
     }
-    path.append(name).append(suffix) += format_text("~{}/", format_export_key(target.export_id, ""));
+    path.append(name).append(suffix) += '/';
   }
   return path;
 }

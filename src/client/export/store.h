@@ -75,7 +75,7 @@ uint64_t hash_manifest(const Json& manifest);
 
 // Returns the relative path of a PartFile's directory. A name that a file system cannot hold ends with its hash
 // instead.
-std::string shorten_partition(std::string_view partition, const ExportTarget& target);
+std::string shorten_partition(std::string_view partition);
 // The names of two exports differ, so a reader that overlaps a replacement fails instead of mixing them.
 std::string format_part_name(uint32_t index, const ExportTarget& target);
 // Returns the index of the part that an element of a manifest's `parts` belongs to.
