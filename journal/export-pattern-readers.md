@@ -21,20 +21,29 @@ starts later finds every new partition and name. It then fails on a marker or an
 
 ## The two options for any pause
 
-Both were built into the client for N12 and N13, and then removed. An export of 50 rows in the partitions {0, 1} was replaced by one of 75 rows in {1, 2, 3},
-while three readers paused. Each variant ran once, since the order is fixed.
+Both were built into the client for N12 and N13, and so was a third, which keeps the replaced version until the next export. Each commit is undone by the next.
+An export of 50 rows in the partitions {0, 1} was replaced by one of 75 rows in {1, 2, 3}, while three readers paused. Each variant ran once, since the order is fixed.
 
-| | As released | The key in each partition's name | Refuse the replacement |
-| --- | --- | --- | --- |
-| The second night's exit status | 0 | 0 | **1**, and the old rows stay |
-| A reader that has listed the partitions | **25 rows** | No rows | The old export |
-| One that has read the first partition | **A mix of both** | **25 rows** | The old export |
-| One that has opened a partition's directory | **No file** | **No file** | Its file |
-| The values that DuckDB takes from the paths | `1` | **`1~a3c96a8c4d550f02`** | Unchanged |
+| | As released | The key in each partition's name (36d915ab) | Refuse the replacement (f902597a) | Keep the replaced version (60805481) |
+| --- | --- | --- | --- | --- |
+| The second night's exit status | 0 | 0 | **1**, and the old rows stay | 0 |
+| A reader that has listed the partitions | **25 rows** | No rows | The old export | **25 rows** |
+| One that has read the first partition | **A mix of both** | **25 rows** | The old export | **A mix of both** |
+| One that has opened a partition's directory | **No file** | **No file** | Its file | Its file and a marker |
+| A reader of a bucket's pages | **Wrong rows** | **Wrong rows** | The old export | Not changed |
+| The values that DuckDB takes from the paths | `1` | **`1~b209fb31fd434360`** | `1` | `1` |
+| DuckDB on `**/*.parquet` in the parent, afterwards | 75 rows | 75 rows | 50 rows | **An error** |
 
-So the key is not safe for any pause. It protects one of the three readers, the test of a bucket's paged listing still fails with it, and it makes every Hive
-reader's values wrong, without any pause. The refusal is safe only because nothing is replaced: it fails each later night of a partitioned export, which includes every
-incremental one, and a flag that permits the replacement brings all three errors back. **N12 and N13 stay open.**
+So the key is not safe for any pause. It protects one of the readers, and it makes every Hive reader's values wrong, without any pause. The refusal is safe only because nothing
+is replaced: it fails each later night of a partitioned export, which includes every incremental one, and a flag that permits the replacement brings all errors back. The kept version
+protects one reader, doubles the space, and fails a recursive pattern all day. **N12 and N13 stay open**, and the next two sections show that no design closes them.
+
+## No layout protects a reader of pages
+
+A continuation request returns the keys above the previous page's last key, as they are now. After a replacement, a new reader must succeed, so every key that matches the pattern is a valid file of the new export.
+Let a reader read a page with some, but not all, files of the old export, and pause throughout the replacement. Its remaining pages are a suffix of the new listing. They have only valid files, so it gets no error,
+and it has some old rows and any number of new ones. That holds for all key names and all markers, which exist only during the replacement, so also for a marker on every page and a prefix for each export.
+The bucket keeps no state for a listing, so the export cannot wait for that reader either.
 
 ## No layout protects every reader
 
@@ -58,9 +67,9 @@ no pause at all, which is the column 0.3.1 below.
 | A tombstone in the vanished partition | A new reader lists it too, and fails. |
 | Empty directories for the next days | Avoids case 2 only for time bins. DuckDB still skips a partition whose names vanish between its listing and `stat`. |
 | Another escaping of the same value each night, such as `%3A` and `%3a` | Keeps Hive's values, but not the paths, and leaves case 1. |
-| Keep the replaced directories, with invalid files | Helps only a reader that holds a descriptor, and fails `**/*.parquet` in the parent directory. |
+| A file or a looping link under the vanished partition's name, which a new reader does not enter | Tried on a directory made by hand: `glob` and DuckDB skip it without an error, and the file fails pyarrow. |
 
-None of them was built.
+None of them was built into the client.
 
 ## Waiting only for a reader
 
