@@ -117,8 +117,9 @@ def test_a_batch_that_runs_in_the_old_etcd_keeps_its_later_output(start_cluster)
 def test_a_restored_batch_is_rerun_on_its_snapshot(start_cluster):
     cluster = start_loaded_cluster(start_cluster, 3)
     job = {"name": "count", "kind": "totals", "dataset": "t"}
-    failpoint_path = cluster.set_failpoint("task.before_run", "once sleep 3000")
-    run_named_batch(cluster, "night", [job | {"deadline_seconds": 0.001}], expected_status=1)
+    failpoint_path = cluster.set_failpoint("task.scan.before_start", "once sleep 3000")
+    report = run_named_batch(cluster, "night", [job | {"deadline_seconds": 0.001}], expected_status=None)
+    assert report["jobs"][0]["state"] == "aborted"
     failpoint_path.unlink(missing_ok=True)
     cluster.run_command("dataset", "delete", "t", "--where", f"value < {2**62}")
     erase_control_plane(cluster)
@@ -149,7 +150,7 @@ def test_a_large_result_is_restored(start_cluster):
     cluster = start_cluster()
     table = generate_rows(60_000, 0)
     ingest_rows(cluster, "t", table)
-    job = {"kind": "totals", "dataset": "t", "group_by": ["value"], "limit": 10_000}
+    job = {"kind": "totals", "dataset": "t", "group_by": ["value"], "order_by": "count", "limit": 10_000}
     jobs = [job | {"name": f"j{index}", "where": f"value > {index * 2**60}"} for index in range(6)]
     report = run_named_batch(cluster, "night", jobs)
     wait_until(lambda: len(list_archives(cluster)) == 3, "each worker has the archive")

@@ -2,7 +2,6 @@
 
 import pytest
 from support.cluster import wait_until
-from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows, kill_workers
 from test_open_operations_finds import copy_directory, restore_directory
 
@@ -61,21 +60,25 @@ def test_a_standby_has_the_evidence_for_the_restored_history(start_cluster):
 
 
 def restart_etcd(cluster):
-    """The workers' records now contradict its log, so a recovery replaces that."""
-    cluster.run_command("cluster", "stop", "metadata-0")
-    cluster.run_command("cluster", "start", "metadata-0", expected_status=None)
+    """The workers' records then contradict its log."""
+    member_ids = cluster.list_process_ids("metadata")
+    for verb in ("stop", "start"):
+        for member_id in member_ids:
+            cluster.run_command("cluster", verb, member_id, expected_status=None)
 
 
 def test_a_recovery_that_replaces_etcd_needs_force_to_give_up_the_restored_history(start_cluster):
     cluster = add_later_disks(start_cluster, 150)
-    restart_etcd(cluster)
+    cluster.run_command("cluster", "stop", "metadata-0")
+    cluster.replace_data_directory("metadata-0")
+    cluster.run_command("cluster", "start", "metadata-0", expected_status=None)
     assert "acknowledged in another history" in cluster.run_command("cluster", "recover", expected_status=1).stderr
 
 
-@mark_open_bug("the recovery sets aside the only log of the restored history")
-def test_the_restored_history_can_be_kept_after_a_restart_of_etcd(start_cluster):
-    cluster = add_later_disks(start_cluster, 150)
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_the_restored_history_can_be_kept_after_a_restart_of_etcd(start_cluster, coordinator_count):
+    cluster = add_later_disks(start_cluster, 150, coordinator_count)
     restart_etcd(cluster)
+    assert "to keep the catalog's" in cluster.run_command("cluster", "recover", expected_status=1).stderr
     cluster.run_command("cluster", "recover", "--force")
-    with raise_as_bug():
-        assert [dataset["record_count"] for dataset in cluster.run_json("dataset", "list")["datasets"]] == [300]
+    assert_dataset_equals(cluster, "t", TABLES)

@@ -72,7 +72,7 @@ struct VerifyMemberRequest {
   bool is_damage_suspected = false;
 };
 
-// Lets etcd start again on a directory on which it has repeatedly exited.
+// Begins `cluster recover`: lets etcd start on a directory on which it has repeatedly exited, or on a contradicted log.
 struct RetryMemberRequest {
   static constexpr std::string_view kMethod = "metadata.retry";
   struct Response {};

@@ -128,6 +128,17 @@ bool is_quorum_blocked_by_host_problem(std::span<const MemberView> members) {
   });
 }
 
+bool can_leader_choose_history(std::span<const MemberView> members) {
+  const auto has_current_log = [&](const MemberView& member) {
+    return has_log(member) && member.status.generation == members[rank_members(members).front()].status.generation;
+  };
+  const auto is_usable = [](const MemberView& member) {
+    return member.reachability != Reachability::kUnreachable && !member.status.has_host_problem;
+  };
+  return std::ranges::all_of(members, is_usable) &&
+         std::cmp_greater(2 * std::ranges::count_if(members, has_current_log), members.size());
+}
+
 StartDecision decide_start(size_t own_index, std::span<const MemberView> members,
                            const std::function<CommitEvidence(const LogPosition&)>& collect_evidence, bool is_forced) {
   const uint64_t generation =

@@ -67,6 +67,10 @@ size_t count_usable_voters(const MemberView& view, std::span<const MemberView> m
 // Returns whether a running member's configuration has two voters, as during a rejoin, and one has a host problem.
 bool is_quorum_blocked_by_host_problem(std::span<const MemberView> members);
 
+// Returns whether a recovery may start a log that the workers contradict. Their records can be from an abandoned
+// history, which only the leader can tell, and it refuses to serve until it has chosen one.
+bool can_leader_choose_history(std::span<const MemberView> members);
+
 // For a stopped member. With `is_forced`, a log needs no confirmation.
 StartDecision decide_start(size_t own_index, std::span<const MemberView> members,
                            const std::function<CommitEvidence(const LogPosition&)>& collect_evidence,

@@ -81,7 +81,7 @@ class Supervisor {
       responder.send_response(VerifyMemberRequest::Response{verified_suspicion_count_ == suspicion_count_});
     });
     server_.add_handler<RetryMemberRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
-      is_retry_requested_ = true;
+      is_retry_requested_ = is_recovery_requested_ = true;
       responder.send_response(RetryMemberRequest::Response{});
     });
     server_.add_handler<ForceMemberStartRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
@@ -206,9 +206,12 @@ class Supervisor {
     const std::vector<MemberView> views = observe_members();
     if (views[config_.index].reachability != Reachability::kAvailable)
       throw_error(ErrorCode::kIo, "cannot read {}", config_.data_directory.string());
-    StartDecision decision = decide_start(
-        config_.index, views,
-        [this](const LogPosition& end) { return collect_commit_evidence(config_, rpc_client_, end); }, is_forced);
+    const auto collect_evidence = [&](const LogPosition& end) {
+      CommitEvidence evidence = collect_commit_evidence(config_, rpc_client_, end);
+      evidence.is_contradicted &= !is_recovery_requested_ || !can_leader_choose_history(views);
+      return evidence;
+    };
+    StartDecision decision = decide_start(config_.index, views, collect_evidence, is_forced);
     // A relocated log would start without the more recent one.
     if (decision.action == StartAction::kStartOwnLog && decision.source_index != config_.index &&
         directory_.is_relocated()) {
@@ -425,6 +428,7 @@ class Supervisor {
       is_bootstrapping_ = false;
       clear_failures();
     }
+    is_recovery_requested_ = false;
     set_state({.is_running = true, .is_serving = true, .is_raft_leader = is_raft_leader, .detail = serving_detail_});
   }
 
@@ -554,6 +558,7 @@ class Supervisor {
   std::atomic<bool> is_log_hidden_ = false;          // The directory counts as empty.
   std::atomic<bool> has_unresolvable_peer_ = false;  // Since etcd last started.
   std::atomic<bool> is_retry_requested_ = false;
+  std::atomic<bool> is_recovery_requested_ = false;  // Until this member serves.
   std::atomic<bool> is_start_forced_ = false;
   // Counts etcd's starts and the coordinators' reports of damage, and how many of them preceded the last audit.
   std::atomic<uint64_t> suspicion_count_ = 0;
