@@ -1,7 +1,8 @@
 """Seeded fault schedules, and planted bugs that prove the harness can fail.
 
 TERCET_FAULT_SEEDS=FIRST:END selects other schedules; `make soak` runs 200. TERCET_DISK_FAULT_SEEDS does the same for
-the schedules of disk faults, and TERCET_DECOMMISSION_SEEDS for those that remove workers.
+the schedules of disk faults, TERCET_SINGLE_DISK_SEEDS for those with several disks per worker, and
+TERCET_DECOMMISSION_SEEDS for those that remove workers.
 """
 
 import os
@@ -20,12 +21,15 @@ from faults.schedule import (
     draw_decommission_schedule,
     draw_disk_schedule,
     draw_schedule,
+    draw_single_disk_schedule,
 )
 from support.data import REPOSITORY_DIRECTORY
+from support.disks import has_mount_namespaces
 
 SEEDS = range(*map(int, os.environ.get("TERCET_FAULT_SEEDS", "0:2").split(":")))
 DECOMMISSION_SEEDS = range(*map(int, os.environ.get("TERCET_DECOMMISSION_SEEDS", "0:2").split(":")))
 DISK_SEEDS = range(*map(int, os.environ.get("TERCET_DISK_FAULT_SEEDS", "0:4").split(":")))
+SINGLE_DISK_SEEDS = range(*map(int, os.environ.get("TERCET_SINGLE_DISK_SEEDS", "0:4").split(":")))
 
 
 def check_schedule(schedule, directory):
@@ -49,6 +53,12 @@ def test_schedule(seed, tmp_path):
 @pytest.mark.parametrize("seed", DISK_SEEDS)
 def test_disk_faults(seed, tmp_path):
     check_schedule(draw_disk_schedule(seed), tmp_path)
+
+
+@pytest.mark.skipif(not (has_network_namespaces() and has_mount_namespaces()), reason="needs user namespaces")
+@pytest.mark.parametrize("seed", SINGLE_DISK_SEEDS)
+def test_single_disk_faults(seed, tmp_path):
+    check_schedule(draw_single_disk_schedule(seed), tmp_path)
 
 
 @pytest.mark.parametrize("seed", DECOMMISSION_SEEDS)

@@ -17,6 +17,7 @@ from faults.checker import AVAILABILITY, DURABILITY, check_history
 from faults.history import History
 from faults.injection import INJECTORS, create_backup, resolve_targets
 from faults.lifecycle import LifecycleClient
+from faults.mounts import MOUNT_INJECTORS, MountingCluster
 from faults.network import IsolatedCluster, has_network_namespaces
 from faults.recovery import lose_and_recover_catalog
 from faults.schedule import Phase
@@ -41,7 +42,7 @@ def inject_fault(cluster, history, fault, process_id, is_held):
     start_time, request = time.time(), asdict(fault) | {"process_id": process_id, "is_held": is_held}
     stall = None
     try:
-        with INJECTORS[fault.kind](cluster, process_id, *fault.arguments):
+        with (INJECTORS | MOUNT_INJECTORS)[fault.kind](cluster, process_id, *fault.arguments):
             injection_time = time.time()
             try:
                 if is_held:
@@ -95,7 +96,7 @@ def run_clients_under_faults(workload, lifecycle_client):
         with run_clients([*batch_clients, lifecycle_client.run_until_stopped]):
             for phase in schedule.phases:
                 run_phase(cluster, history, phase)
-        if schedule.recovery_fault:  # Only the ingests continue, since a recovery restores no batch.
+        if schedule.recovery_fault:  # Only the ingests continue, since a recovery restores no running batch.
             lose_and_recover_catalog(workload, lambda fault: run_phase(cluster, history, Phase([fault])))
             lifecycle_client.ingest_table()
             lifecycle_client.check_export()
@@ -115,11 +116,15 @@ def run_schedule(schedule, directory, planted_bugs=()):
     Each of `planted_bugs` is a failpoint to enable, and the ID of its process or None for every process.
     """
     with contextlib.ExitStack() as stack:
-        cluster = (IsolatedCluster if has_network_namespaces() else Cluster)(directory / "faulty")
+        cluster_type = IsolatedCluster if has_network_namespaces() else Cluster
+        cluster = (MountingCluster if schedule.mounted_worker_id else cluster_type)(directory / "faulty")
         stack.callback(cluster.close_cluster)
         options = ["--coordinators", 3, *["--racks", 3] * schedule.has_racks]
+        options += ["--disks", schedule.disk_count] * (schedule.disk_count > 1)
         cluster.start_cluster(schedule.worker_count, schedule.memory, schedule.thread_count, *options)
         cluster.get_status()
+        if schedule.mounted_worker_id:
+            cluster.create_file_systems(schedule.mounted_worker_id, schedule.disk_count)
         cluster.timeout_seconds = COMMAND_TIMEOUT_SECONDS
         if schedule.has_small_groups:
             configure_storage(cluster, groups_per_worker=1, index_buffer_entry_count=2)

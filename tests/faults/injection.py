@@ -79,11 +79,10 @@ def restore_old_disk(cluster, process_id):
         yield
 
 
-@contextlib.contextmanager
-def corrupt_files(cluster, process_id, seed):
-    """Flip a bit in, or truncate, about half of a running worker's files, shuffle output included."""
+def corrupt_directory(root_directory, seed):
+    """Flip a bit in, or truncate, about half of the files."""
     generator = random.Random(seed)
-    for directory, _, names in os.walk(cluster.get_data_directory(process_id)):
+    for directory, _, names in os.walk(root_directory):
         for name in (name for name in names if generator.random() < 0.5):
             with contextlib.suppress(FileNotFoundError), open(Path(directory, name), "r+b") as file:
                 offset = generator.randrange(max(1, os.fstat(file.fileno()).st_size))
@@ -91,6 +90,12 @@ def corrupt_files(cluster, process_id, seed):
                     file.truncate(offset)
                 elif byte := os.pread(file.fileno(), 1, offset):
                     os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << generator.randrange(8)]), offset)
+
+
+@contextlib.contextmanager
+def corrupt_files(cluster, process_id, seed):
+    """Damage a running worker's files, shuffle output included."""
+    corrupt_directory(cluster.get_data_directory(process_id), seed)
     yield
 
 

@@ -54,16 +54,20 @@ def format_set(values):
 class IsolatedCluster(Cluster):
     """Each process has its own loopback address. Clients, and etcd's outgoing connections, use 127.0.0.1."""
 
+    namespace_options = ("--net",)
+
     def __init__(self, directory):
         super().__init__(directory)
+        script = "ip link set lo up && echo ready && exec cat"
         self.namespace_holder = subprocess.Popen(
-            [*CREATE_NAMESPACE, "ip link set lo up && echo ready && exec cat"],
+            ["unshare", "--map-root-user", *self.namespace_options, "sh", "-c", script],
             env=TOOL_ENVIRONMENT,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
         )
         assert self.namespace_holder.stdout.readline() == b"ready\n"
-        self.command_prefix = ["nsenter", f"--target={self.namespace_holder.pid}", "-U", "-n", "--preserve-credentials"]
+        target = f"--target={self.namespace_holder.pid}"
+        self.command_prefix = ["nsenter", target, "-U", *self.namespace_options, "--preserve-credentials"]
 
     def build_command(self, *arguments):
         return self.command_prefix + super().build_command(*arguments)

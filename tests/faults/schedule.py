@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 DIRECTIONS = ["in", "out", "both"]
 DISK_FAULT_KINDS = ["read_errors", "stalled_disk", "hidden_disk", "lost_disk"]
+SINGLE_DISK_FAULT_KINDS = ["read_only_disk", "late_disk", "full_disk", "damaged_disk"]
 WORKER_FAILPOINTS = [
     "segment.before_sync",
     "segment.after_sync",
@@ -42,7 +43,7 @@ LEADER_FAILPOINTS = [
 
 @dataclass(frozen=True)
 class Fault:
-    kind: str  # A key of faults.injection.INJECTORS.
+    kind: str  # A key of INJECTORS or MOUNT_INJECTORS.
     target: str  # A process ID, or "leader", "standby" or "etcd-leader", which are resolved when the fault starts.
     arguments: tuple = ()
     delay_seconds: float = 0
@@ -70,6 +71,8 @@ class Schedule:
     has_racks: bool = False
     has_small_groups: bool = False  # Makes the small datasets use segment groups and the ingest index on disk.
     recovery_fault: Fault | None = None  # If set, etcd is lost after the last phase, and recovered under this fault.
+    disk_count: int = 1
+    mounted_worker_id: str | None = None  # Each disk of this worker is a file system.
 
 
 def draw_worker_fault(generator, worker_id, other_ids, has_bad_disk):
@@ -199,6 +202,35 @@ def draw_disk_schedule(seed):
         replica_count=generator.choice([2, 3]),
         has_racks=generator.random() < 0.3,
         has_small_groups=generator.random() < 0.5,
+    )
+
+
+def draw_single_disk_schedule(seed):
+    """Single disks of one worker fail: first alone, then during a fault of the leader, then of another worker.
+
+    Consecutive seeds start with consecutive SINGLE_DISK_FAULT_KINDS.
+    """
+    generator = random.Random(seed)
+    worker_count, disk_count = generator.randint(4, 5), generator.randint(2, 4)
+    worker_id, other_id = (f"worker-{index}" for index in generator.sample(range(worker_count), 2))
+
+    def draw_disk_fault(kind):
+        arguments = generator.randrange(disk_count), *[generator.getrandbits(32)] * (kind == "damaged_disk")
+        return Fault(kind, worker_id, arguments, round(generator.uniform(0, 1), 2), generator.choice([1, 3, 6]))
+
+    phases = [Phase([draw_disk_fault(SINGLE_DISK_FAULT_KINDS[seed % len(SINGLE_DISK_FAULT_KINDS)])], is_held=True)]
+    for target in ("leader", other_id):
+        fault = Fault(generator.choice(["kill", "pause"]), target, delay_seconds=round(generator.uniform(0, 2), 2))
+        phases.append(Phase([draw_disk_fault(generator.choice(SINGLE_DISK_FAULT_KINDS)), fault]))
+    return Schedule(
+        seed,
+        phases,
+        worker_count=worker_count,
+        replica_count=generator.choice([2, 3]),
+        has_small_groups=generator.random() < 0.5,
+        recovery_fault=Fault("pause", other_id) if generator.random() < 0.4 else None,
+        disk_count=disk_count,
+        mounted_worker_id=worker_id,
     )
 
 
