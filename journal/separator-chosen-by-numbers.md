@@ -13,7 +13,7 @@ decide; otherwise two separators that fit are refused, with the option of each.
 `Perth,+Australia1 San+Jose,+CA2 7`, which has the shape of `Lyon,Rack 12,Switch 3`. Refusing every tie refused the Rocketfuel sample,
 so its `,+` is recognized. Comparing the numbers of fitting rows refused a CSV with a quoted line break, which spaces count as two rows.
 
-**Still identical.** Without `--decimal-comma` or a header, `r1 r2 1,5` is read like `Core switch 1,5`, at its comma.
+**Later.** `r1 r2 1,5` has the form of `Core switch 1,5`, and was split at its comma. Without a header, both are now refused, naming the two separators.
 
 **Cost.** `Switch 1,Switch 2` without a header needs `--separator`, as does space-separated text in which half of the rows have equally many commas.
 

@@ -11,8 +11,7 @@ refused if every row can belong to `conn_long`: it has lasted that log's default
 **Rejected.** Refusing any Google input with both reporters, since an ordinary log has `SRC` for outbound and `DEST` for inbound traffic.
 Refusing any open Zeek connection, since an ordinary `conn` log has some.
 
-**Still undetected.** The two reporters in separate ingests. Unnamed `conn_long` rows whose `conn` rows come in another ingest, if they share
-a file with `conn` rows or have a shorter threshold: such a file equals an ordinary `conn` log. nfdump's ASA and `out` counters.
+**Later.** `traffic-repeated-across-ingests.md` and `nfdump-out-counters-repeat-traffic.md`.
 
 **Cost.** 16 bytes of `TMPDIR` for each Google entry. An extract of only long, open `conn` rows needs `--store-type conn` or the name `conn.*`.
 

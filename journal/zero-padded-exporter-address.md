@@ -2,12 +2,15 @@
 
 **Found by** a tester (a model).
 
-**Symptom.** A 16-byte `SamplerAddress` with 10.0.0.9 and twelve zeros gets the hash of `a00:9::` as its `exporter_id`, not the IPv4 number.
+**Symptom.** A 16-byte `SamplerAddress` with 10.0.0.9 and twelve zeros got the hash of `a00:9::` as its `exporter_id`, not the IPv4 number.
 
 **Cause.** The usual ClickHouse tables for goflow declare the field as `FixedString(16)`, which pads shorter values with zeros. `EType` tells the
 family of the flow's own addresses, but no field tells the exporter's.
 
-**Open.** The same bytes are also a valid IPv6 address, such as `2a41:4142::`, and a new rule would give stored routers a second ID.
-`--set exporter_id=NUMBER` avoids it for one router.
+**Fix.** The address itself tells, except in `2000::/3`: IPv6 assigns no other unicast address below `fc00::`. A binary value in that range is
+refused, naming `--padded-exporters`. The ingest also reports a name for the old hash, so the leader's check of exporter names refuses a
+dataset that has the router under that ID.
 
-**Test.** `test_ingest_typed_values.py`: the expected failure `a_zero_padded_ipv4_exporter_address_is_its_number`.
+**Cost.** Such a dataset needs the option in every later ingest, as do binary exporters such as `2a41:4142::`.
+
+**Test.** The two `padded` tests in `tests/test_ingest_typed_values.py`.

@@ -1,8 +1,11 @@
 """Credentials that may list only one partition do not make a table look like plain files."""
 
+import io
 import os
 import subprocess
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from support.cluster import TERCET_PROGRAM
 from support.listing_proxy import run_listing_proxy
@@ -30,6 +33,13 @@ def apply_prefix_condition(query):
     return None if is_allowed else (403, b"<Error><Code>AccessDenied</Code></Error>")
 
 
+def ingest_partition(cluster, minio, *options):
+    with run_listing_proxy(minio.address, apply_prefix_condition) as endpoint:
+        environment = os.environ | {"AWS_ENDPOINT_URL": endpoint, "TERCET_CLUSTER": str(cluster.cluster_directory)}
+        command = [TERCET_PROGRAM, "ingest", "table", f"{URL}/site=a", *options]
+        return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=60, check=False)
+
+
 @pytest.mark.parametrize(
     ("log_name", "expected_status", "expected_message"),
     [
@@ -43,8 +53,15 @@ def test_a_log_is_detected_without_its_listing(cluster, minio, log_name, expecte
     minio.write_object(f"{URL}/site=a/removed.json", b'{"number": 1}\n')
     minio.write_object(f"{URL}/site=a/current.json", b'{"number": 2}\n')
     minio.write_object(f"{URL}/{log_name}", b'{"add": {"path": "site=a/current.json"}}')
-    with run_listing_proxy(minio.address, apply_prefix_condition) as endpoint:
-        environment = os.environ | {"AWS_ENDPOINT_URL": endpoint, "TERCET_CLUSTER": str(cluster.cluster_directory)}
-        command = [TERCET_PROGRAM, "ingest", "table", f"{URL}/site=a"]
-        result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=60, check=False)
+    result = ingest_partition(cluster, minio)
     assert result.returncode == expected_status and expected_message in result.stderr, result.stderr
+
+
+def test_a_parquet_partition_below_an_inaccessible_log_needs_an_option(cluster, minio):
+    stream = io.BytesIO()
+    pq.write_table(pa.table({"number": [1]}), stream)
+    minio.write_object(f"{URL}/site=a/day=1/removed.parquet", stream.getvalue())
+    result = ingest_partition(cluster, minio)
+    assert result.returncode == 2 and "--plain-files" in result.stderr, result.stderr
+    result = ingest_partition(cluster, minio, "--plain-files", "--dry-run")
+    assert result.returncode == 0, result.stderr

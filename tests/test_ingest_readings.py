@@ -6,6 +6,7 @@ import json
 import random
 import re
 import shlex
+import uuid
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -232,3 +233,40 @@ def test_an_unnamed_zeek_log_of_only_long_open_connections_needs_an_option(tmp_p
         assert list_byte_counts(tmp_path / name, *options) == counts
     for row in [make_connection(7, duration=900), make_connection(7, duration=599, conn_state="S1")]:
         assert len(list_byte_counts(format_lines(*rows, row))) == 3
+
+
+@pytest.mark.parametrize(
+    "pattern", ["00000-0-{}.parquet", "00012-345-{}-0-00001.parquet", "20260105_120000_00042_ab3de-{}.parquet"]
+)
+def test_a_data_file_of_iceberg_is_recognized_by_its_name_and_field_ids(tmp_path, pattern):
+    name = pattern.format(uuid.UUID(int=1))
+    schema = pa.schema([pa.field("n", pa.int64(), metadata={"PARQUET:field_id": "1"})])
+    pq.write_table(pa.table({"n": [1]}, schema), tmp_path / name, store_schema=False)
+    assert "this is a data file of an Iceberg table" in read_error(tmp_path)
+    (tmp_path / name).rename(tmp_path / f"part-{name}")
+    pq.write_table(pa.table({"n": [2]}), tmp_path / name)
+    assert read_rows(tmp_path) == ["2", "1"]
+
+
+def test_a_comma_that_can_be_a_decimal_mark_needs_an_option():
+    text = "r1 r2 1,5\nr2 r3 -2,25\n"
+    assert list_options(read_error(text, "--no-header")) == [["--separator", ","], ["--separator", "space"]]
+    assert "--decimal-comma" in read_error(text, "--no-header", "--separator=space")
+    assert read_rows(text, "--no-header", "--decimal-comma") == ["r1,r2,1.5", "r2,r3,-2.25"]
+    assert read_rows(text, "--no-header", "--separator=,") == ["r1 r2 1,5", "r2 r3 -2,25"]
+    assert read_rows("name,count\n" + text) == ["r1 r2 1,5", "r2 r3 -2,25"]
+    for row in ["Ann Lee,30", "core sw1,5"]:
+        assert read_rows(f"{row}\n{row}\n", "--no-header") == [row, row]
+
+
+@pytest.mark.parametrize("record_count", [1, 5000], ids=["early", "late"])
+def test_a_collectors_record_without_a_kept_number_needs_an_option(record_count):
+    row = {"time_received_ns": 1767571200 * 10**9, "src_addr": "10.0.0.1", "dst_addr": "10.0.0.2", "bytes": 15}
+    text = format_lines(*[row | {"n": 7, "site": "a", "src_as": 1}] * record_count, row)
+    message = read_error(text, "--keep=n")
+    assert f'line {record_count + 1}, column "n", the key is absent' in message and "--optional n " in message
+    document = preview_input(text, "--keep=n,site,src_as", "--optional=n")
+    assert document["record_count"] == record_count + 1
+    if record_count == 1:
+        assert [(record["n"], record["site"]) for record in document["records"]] == [(7, "a"), (0, "")]
+    assert "typo" in read_error(text, "--optional=typo")

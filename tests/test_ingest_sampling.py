@@ -1,6 +1,8 @@
 """In a sampled row, each numeric column is scaled, known not to count traffic, or named in a refusal."""
 
+import pandas as pd
 import pytest
+from support.commands import sum_column
 from test_ingest_collectors import (
     ENCODERS,
     HEAD_RECORD_COUNT,
@@ -127,6 +129,7 @@ def test_column_names_decide_what_is_scaled(preview_files):
     counters = ["bytes_sent", "bytes_recv", "bytes_up", "bytes_down", "IN_PKTS", "postOctetDeltaCount", "txbytes"]
     attributes = ["mtu_bytes", "max_packet_bytes", "L4_SRC_PORT", "customer_id", "SrcAS", "iface_in", "tcpflags"]
     attributes += ["MPLS_LABEL_1", "outer_vlan1", "dot1q_vlan2", "src_port2", "customer_id2", "frame_type"]
+    attributes += ["backend_port", "postNAPTSourceTransportPort", "ipClassOfService", "ingressPhysicalInterface"]
     row = dict.fromkeys(counters + attributes, 3) | {"sampling_rate": 100}
     assert preview_files(format_csv(row), APPLY)["records"] == [row | dict.fromkeys(counters, 300) | {"sign": 1}]
 
@@ -145,6 +148,8 @@ def test_column_names_decide_what_is_scaled(preview_files):
         "rxKbpsIf",
         "retransmits_port_443",
         "broadcasts_if3_in",
+        "retransmits_port",
+        "broadcastsVlan",
     ],
 )
 def test_a_column_of_unknown_role_is_refused_only_in_a_sampled_row(preview_files, name):
@@ -179,3 +184,38 @@ def test_a_zeek_row_without_the_responder_bytes_is_refused(preview_files, encode
     content = encode("conn", partial_row, row)
     assert "--map bytes=orig_ip_bytes" in preview_files(content, is_refused=True)
     assert list_values(preview_files(content, "--map=bytes=orig_ip_bytes")) == [7, 7]
+
+
+@ENCODERS
+@pytest.mark.parametrize("name", ["sampling_ratio", "SampleFactor", "sflow_sampling_multiplier"])
+def test_a_synonym_of_the_rate_needs_an_option(preview_files, encode, name):
+    content = encode(omit_keys(GOFLOW2_FLOW, "sampling_rate") | {name: 100})
+    assert APPLY in preview_files(content, is_refused=True)
+    assert list_values(preview_files(content, APPLY)) == [500]
+    assert list_values(preview_files(content, "--no-sampling-rate")) == [5]
+
+
+@ENCODERS
+def test_a_collectors_file_with_only_multiples_of_its_rates_needs_an_option(preview_files, encode):
+    rows = [GOFLOW2_FLOW | {"packets": 2 * rate, "bytes": 90 * rate, "sampling_rate": rate} for rate in (100, 8, 1)]
+    message = preview_files(encode(*rows), is_refused=True)
+    assert APPLY in message and "--no-sampling-rate" in message
+    assert list_values(preview_files(encode(*rows), "--no-sampling-rate")) == [9000, 720, 90]
+    assert list_values(preview_files(encode(*rows), APPLY)) == [900_000, 5760, 90]
+    assert list_values(preview_files(encode(*rows, GOFLOW2_FLOW | {"bytes": 100}))) == [900_000, 5760, 90, 10_000]
+    assert list_values(preview_files(encode(omit_keys(GOFLOW2_FLOW, "packets") | {"bytes": 1500}))) == [150_000]
+
+
+def test_a_converted_export_is_not_scaled_again(start_cluster, tmp_path):
+    cluster = start_cluster()
+    schema = {"time_received_ns": "timestamp", "src_addr": "ip", "bytes": "u64", "sampling_rate": "u32"}
+    options = ["--schema", cluster.write_schema(schema)]
+    path = tmp_path / "flows.json"
+    path.write_text(format_lines(GOFLOW2_FLOW))
+    cluster.run_command("ingest", "flows", path, *options)
+    cluster.run_command("sort", "flows", "--key", "bytes", "--output", tmp_path / "export", "--addresses", "text")
+    frame = pd.read_parquet(next(tmp_path.glob("export/sort/part-*"))).drop(columns="sign")
+    frame.to_json(path, orient="records", lines=True, date_unit="ns")
+    assert "--no-sampling-rate" in cluster.run_command("ingest", "copy", path, *options, expected_status=2).stderr
+    cluster.run_command("ingest", "copy", path, *options, "--no-sampling-rate")
+    assert sum_column(cluster, "copy", "bytes") == 500

@@ -7,7 +7,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from support.dry_run import preview_input, read_error
-from support.open_bugs import mark_open_bug, raise_as_bug
 
 GOFLOW_ROW = {"time_received_ns": 1767600000 * 10**9, "src_addr": "10.0.0.1", "dst_addr": "10.0.0.2", "bytes": 100}
 SILK_ROW = {"sIP": "10.0.0.1", "dIP": "10.0.0.2", "protocol": 6, "packets": 1, "bytes": 40}
@@ -42,15 +41,32 @@ def test_a_binary_exporter_address_is_its_number(write_table, value_type):
         assert read_column("exporter_id", path) == [int.from_bytes(value) for value in values]
 
 
-@mark_open_bug("no field states the address family of an exporter")
-def test_a_zero_padded_ipv4_exporter_address_is_its_number(write_table):
+def write_padded_exporter(write_table, address, value_type):
     """ClickHouse pads goflow's 4 bytes in a FixedString(16) column."""
-    address = ipaddress.ip_address("10.0.0.9")
-    row = {"TimeReceived": 1767600000, "SrcAddr": "10.0.0.1", "DstAddr": "10.0.0.2", "Bytes": 100, "EType": 0x800}
-    path = write_table(row, "SamplerAddress", [address.packed.ljust(16, b"\0")], pa.binary(16))
-    exporter_ids = read_column("exporter_id", path)
-    with raise_as_bug():
-        assert exporter_ids == [int(address)]
+    row = {"TimeReceived": 1767600000, "SrcAddr": "10.0.0.1", "DstAddr": "10.0.0.2", "Bytes": 100, "EType": 0x86DD}
+    return write_table(row, "SamplerAddress", [address.packed.ljust(16, b"\0")], value_type)
+
+
+@pytest.mark.parametrize("value_type", [pa.binary(), pa.binary(16)], ids=["binary", "fixed"])
+@pytest.mark.parametrize("text", ["10.0.0.9", "100.64.32.50", "192.0.2.0", "31.255.0.1", "64.0.0.1", "42.65.65.66"])
+def test_a_zero_padded_ipv4_exporter_address_is_its_number(write_table, text, value_type):
+    address = ipaddress.ip_address(text)
+    ipv6_text = str(ipaddress.ip_address(address.packed.ljust(16, b"\0")))
+    ipv6_ids = read_column("exporter_id", write_table(SILK_ROW, "sensor", [ipv6_text]))
+    path = write_padded_exporter(write_table, address, value_type)
+    if ipaddress.ip_address(ipv6_text) in ipaddress.ip_network("2000::/3"):
+        assert "--padded-exporters ipv4 or --padded-exporters ipv6" in read_error(path)
+    else:
+        assert read_column("exporter_id", path) == [int(address)]
+    assert read_column("exporter_id", path, "--padded-exporters=ipv4") == [int(address)]
+    assert read_column("exporter_id", path, "--padded-exporters=ipv6") == ipv6_ids != [int(address)]
+
+
+def test_a_padded_exporter_that_was_stored_as_a_hash_gets_no_second_id(cluster, write_table):
+    path = write_padded_exporter(write_table, ipaddress.ip_address("10.0.0.9"), pa.binary(16))
+    cluster.run_command("ingest", "padded", path, "--batch-id=hashed", "--padded-exporters=ipv6")
+    assert "--padded-exporters" in cluster.run_command("ingest", "padded", path, expected_status=2).stderr
+    cluster.run_command("ingest", "padded", path, "--batch-id=number", "--replace=hashed", "--padded-exporters=ipv4")
 
 
 @pytest.mark.parametrize(
@@ -59,7 +75,7 @@ def test_a_zero_padded_ipv4_exporter_address_is_its_number(write_table):
         (b"10.0.0.9", pa.binary(), "10.0.0.9"),
         (b"10.0.0.9".ljust(16, b"\0"), pa.binary(16), "10.0.0.9"),
         (b"2001:db8::aa:100", pa.binary(), "2001:db8::aa:100"),
-        (ipaddress.ip_address("2a41:4142::").packed, pa.binary(16), "2a41:4142::"),
+        (ipaddress.ip_address("fd00:1::").packed, pa.binary(16), "fd00:1::"),
         (ipaddress.ip_address("2001:db8::1").packed, pa.binary(), "2001:db8::1"),
         (b"", pa.binary(), ""),
     ],

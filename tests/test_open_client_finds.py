@@ -1,8 +1,11 @@
 """Open bugs of the clients. Each test fails on its last assertion. A refusal satisfies the tests of wrong values."""
 
+import io
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from support.cluster import TERCET_PROGRAM
 from support.listing_proxy import run_listing_proxy
@@ -46,22 +49,22 @@ def try_ingest_column(client, ingest, dataset, source, column, **options):
 
 @mark_open_bug("no response shows that the table has a log")
 def test_an_inaccessible_delta_log_admits_no_removed_file(client, minio, monkeypatch):
-    url = f"s3://{BUCKET}/table"
-    minio.write_object(f"{url}/site=a/removed.json", b'{"number": 1}\n')
-    minio.write_object(f"{url}/site=a/current.json", b'{"number": 2}\n')
+    url, stream = f"s3://{BUCKET}/table", io.BytesIO()
+    pq.write_table(pa.table({"number": [1]}), stream)
+    minio.write_object(f"{url}/removed.parquet", stream.getvalue())
     # The proxy denies only listings, so the log has neither of the objects that are requested by name.
-    minio.write_object(f"{url}/_delta_log/{1:020}.checkpoint.0.json", b'{"add": {"path": "site=a/current.json"}}')
+    minio.write_object(f"{url}/_delta_log/{1:020}.json", b'{"remove": {"path": "removed.parquet"}}')
 
     def apply_prefix_condition(query):
-        is_allowed = query.get("prefix", "").startswith("table/site=a/")
+        is_allowed = query.get("prefix", "").startswith("table/removed.parquet")
         return None if is_allowed else (403, b"<Error><Code>AccessDenied</Code></Error>")
 
     with run_listing_proxy(minio.address, apply_prefix_condition) as endpoint:
         monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
         # Unlike the cluster's commands, the client inherits the current environment, which has the endpoint.
-        numbers = try_ingest_column(client, client.ingest_files, "delta", f"{url}/site=a", "number")
+        numbers = try_ingest_column(client, client.ingest_files, "delta", f"{url}/removed.parquet", "number")
     with raise_as_bug():
-        assert numbers in (None, [2])
+        assert numbers is None
 
 
 def test_an_empty_response_does_not_end_the_listing_of_an_ingest(client, minio, monkeypatch):

@@ -5,6 +5,7 @@
 
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "cli/files/repeated_traffic.h"
 #include "cli/files/retractions.h"
 #include "cli/files/stored_devices.h"
 #include "cli/files/version_history.h"
@@ -177,6 +178,16 @@ class IngestAttempt {
     DeviceNameRegistry::check_names(outcome_.report.device_names, options);
   }
 
+  TrafficComparison check_traffic(RegistryView& registry, std::span<const InputFileDigest> digests) const {
+    TrafficComparison comparison = compare_traffic(*outcome_.report.connections, registry, outcome_.batch_id,
+                                                   request_.replaced_id, selection_.options.is_retraction);
+    // The repeat of a stored batch gets its receipt.
+    const auto is_in_batch = [&](const auto& entry) { return entry.second.ingest_id == outcome_.batch_id; };
+    check_input(comparison.refusal.empty() || std::ranges::any_of(registry.fetch_ingested_files(digests), is_in_batch),
+                "{}", comparison.refusal);
+    return comparison;
+  }
+
   std::optional<IngestReceipt> commit_files(IngestSession& session) {
     CommitConditions conditions{.skips_stored_files = request_.skips_stored_files,
                                 .replaced_ingest_id = request_.replaced_id};
@@ -186,12 +197,22 @@ class IngestAttempt {
                          }));
     conditions.earlier_checksums = list_earlier_checksums(selection_.files);
     conditions.requires_dataset = selection_.options.needs_existing_dataset && get_cluster_feature_version() >= 7;
-    const auto commit_batch = [&](RegistryView& registry) {
+    // The guard covers the traffic samples only if they are read through `registry`.
+    const auto commit_batch = [&](RegistryView& registry, RegistryView& traffic_registry) {
       IngestProvenance provenance = describe_provenance(registry);
+      const TrafficComparison traffic = check_traffic(traffic_registry, provenance.files);
       conditions.guard = make_guard(registry, provenance.registry_entries.value());
+      if (&traffic_registry == &registry) conditions.guard.keys.append_range(traffic.keys);
+      provenance.registry_entries->append_range(traffic.entries);
       return session.commit_batch(std::move(provenance), conditions);
     };
-    if (request_.skips_stored_files) return commit_batch(registry_);
+    if (request_.skips_stored_files) {
+      const auto receipt = commit_batch(registry_, registry_);
+      if (receipt || outcome_.report.connections->get_samples().empty()) return receipt;
+      // Frequent ingests of other files would otherwise make a long one repeat its upload without end.
+      RegistryView current_registry(cluster_, request_.dataset);
+      return commit_batch(registry_, current_registry);
+    }
     if (!has_batch_id()) check_files_differ(selection_.files);
     // The input may include a pipe, so only the check is repeated. Each repetition follows another ingest's commit.
     while (true) {
@@ -205,7 +226,7 @@ class IngestAttempt {
       if (!request_.replaced_id.empty())
         check_replaced_files(selection_.files, registry, request_.dataset, request_.replaced_id);
       check_device_names(registry);
-      if (const auto receipt = commit_batch(registry)) return receipt;
+      if (const auto receipt = commit_batch(registry, registry)) return receipt;
       const std::optional<DatasetDefaults> defaults = describe_ingest_target(cluster_, request_.dataset).defaults;
       if (!defaults || defaults->schema.default_values.size() == conditions.earlier_checksums.size()) continue;
       if (is_repeatable()) return std::nullopt;

@@ -38,6 +38,12 @@ void add_input_options(CLI::App& command, InputArguments& arguments) {
   add_list(command, "--keep", input.kept_fields, "FIELD,...",
            "Also store src_as, dst_as, in_if or out_if, or other fields by their names");
   add_list(command, "--drop", input.dropped_fields, "FIELD,...", "Leave fields out of an inferred schema");
+  add_list(command, "--optional", input.optional_columns, "COLUMN,...",
+           "Store 0 if a collector's JSON record lacks the key of these columns");
+  add_choice(command, "--padded-exporters", input.pads_ipv4_exporters, {{"ipv4", true}, {"ipv6", false}},
+             "Address family of goflow's 16-byte exporters that end in 12 zeros");
+  command.add_flag("--plain-files", input.assumes_plain_files,
+                   "The Parquet objects of a partition belong to no Delta Lake table, if its log is inaccessible");
   command.add_flag("--allow-truncated", input.allows_truncation,
                    "Store the complete rows of a collector's unfinished file");
   add_choice<char>(command, "--separator", input.separator,

@@ -6,11 +6,45 @@
 #include "base/error.h"
 
 namespace tercet {
+namespace {
 
-void ConnectionRegistry::add_rows(std::span<const Row> rows) {
+using Row = ConnectionRegistry::Row;
+using enum ConnectionRegistry::RowKind;
+
+constexpr size_t kMaxSampledDayCount = 1024;  // Bounds the size of an ingest's commit.
+
+std::pair<uint64_t, uint32_t> get_key(const Row& row) { return {row.connection_hash, row.start_time_bits}; }
+
+void check_connection(std::span<const Row> rows) {
+  if (std::ranges::all_of(rows, [&](const Row& row) { return row.duration_bits == rows[0].duration_bits; })) return;
+  check_input(rows[0].kind != kGoogle,
+              "the Google Cloud log has a connection that two ends report, so its traffic would be stored twice; pass "
+              "--skip-type DEST to omit every entry with that reporter, also of inbound traffic that no source "
+              "reports, or --store-type DEST to store both, or --keep jsonPayload.reporter to filter in jobs; name "
+              "SRC_GATEWAY and DEST_GATEWAY too if the log has them");
+  check_input(std::ranges::none_of(rows, [](const Row& row) { return row.kind == kUnnamedZeek; }),
+              "Zeek rows without _path repeat a connection with another duration, as the running counters of "
+              "conn_long and open_conn do; pass --skip-type conn_long and put that name in _path or in the file name "
+              "of those rows, or pass --store-type conn to store every row");
+}
+
+}  // namespace
+
+bool Row::operator<(const Row& other) const {
+  const auto get_rank = [](const Row& row) {
+    const uint32_t duration = row.duration_bits;
+    const RowKind row_kind = row.kind;
+    return std::tuple(row.is_zeek_row() ? ~duration : 0, get_key(row), duration, row_kind);
+  };
+  return get_rank(*this) < get_rank(other);
+}
+
+void ConnectionRegistry::add_rows(std::span<const DatedRow> rows) {
   const std::scoped_lock lock(mutex_);
-  for (const Row& row : rows) {
-    has_unnamed_row_ |= !row.has_log_name;
+  for (const DatedRow& dated_row : rows) {
+    add_sample(dated_row);
+    const Row& row = dated_row.row;
+    has_unnamed_row_ |= row.kind == kUnnamedZeek || row.kind == kGoogle;
     Partition& partition = partitions_[row.connection_hash % kPartitionCount];
     partition.rows.push_back(row);
     if (partition.rows.size() < kPageRowCount) continue;
@@ -23,34 +57,42 @@ void ConnectionRegistry::add_rows(std::span<const Row> rows) {
   }
 }
 
-void ConnectionRegistry::check_rows() {
-  if (!has_unnamed_row_) return;
-  for (Partition& partition : partitions_) check_partition(partition);
+void ConnectionRegistry::add_sample(const DatedRow& row) {
+  std::set<Row>& sample = samples_[{row.day, row.row.is_zeek_row() ? kNamedZeek : row.row.kind}];
+  if (sample.size() < kSampleSize || row.row < *sample.rbegin()) sample.insert(row.row);
+  if (sample.size() > kSampleSize) sample.erase(std::prev(sample.end()));
+  if (samples_.size() > kMaxSampledDayCount) samples_.erase(samples_.begin());
 }
 
-void ConnectionRegistry::check_partition(Partition& partition) const {
-  std::vector<Row> rows = std::move(partition.rows);
+std::vector<ConnectionRegistry::Row> ConnectionRegistry::read_sorted_rows(const Partition& partition) const {
+  std::vector<Row> rows = partition.rows;
   rows.reserve(rows.size() + partition.page_offsets.size() * kPageRowCount);
   for (const uint64_t offset : partition.page_offsets) {
-    Row& first_row = *rows.insert(rows.end(), kPageRowCount, {});
+    Row& first_row = *rows.insert(rows.end(), kPageRowCount, Row());
     file_->read_at(offset, {reinterpret_cast<uint8_t*>(&first_row), kPageRowCount * sizeof(Row)});
   }
-  const auto get_key = [](const Row& row) { return std::pair(row.connection_hash, row.start_time_bits); };
   std::ranges::sort(rows, {}, get_key);
-  const auto has_same_key = [&](const Row& left, const Row& right) { return get_key(left) == get_key(right); };
-  for (const auto connection : rows | std::views::chunk_by(has_same_key)) {
-    const auto has_first_duration = [&](const Row& row) { return row.duration_bits == connection[0].duration_bits; };
-    if (std::ranges::all_of(connection, has_first_duration)) continue;
-    check_input(
-        !connection[0].is_reporter_row,
-        "the Google Cloud log has a connection that two ends report, so its traffic would be stored twice; pass "
-        "--skip-type DEST to omit every entry with that reporter, also of inbound traffic that no source "
-        "reports, or --store-type DEST to store both, or --keep jsonPayload.reporter to filter in jobs; name "
-        "SRC_GATEWAY and DEST_GATEWAY too if the log has them");
-    check_input(std::ranges::all_of(connection, [](const Row& row) { return row.has_log_name != 0; }),
-                "Zeek rows without _path repeat a connection with another duration, as the running counters of "
-                "conn_long and open_conn do; pass --skip-type conn_long and put that name in _path or in the file name "
-                "of those rows, or pass --store-type conn to store every row");
+  return rows;
+}
+
+void ConnectionRegistry::check_rows() const {
+  if (!has_unnamed_row_) return;
+  const auto has_same_key = [](const Row& left, const Row& right) { return get_key(left) == get_key(right); };
+  for (const Partition& partition : partitions_) {
+    const std::vector<Row> rows = read_sorted_rows(partition);
+    for (const auto connection : rows | std::views::chunk_by(has_same_key)) check_connection(connection);
+  }
+}
+
+void ConnectionRegistry::visit_matches(std::span<const Row> stored_rows,
+                                       const std::function<void(const Row&, const Row&)>& visit) const {
+  std::map<size_t, std::vector<Row>> stored_partitions;
+  for (const Row& row : stored_rows) stored_partitions[row.connection_hash % kPartitionCount].push_back(row);
+  for (const auto& [partition_index, stored_partition] : stored_partitions) {
+    const std::vector<Row> rows = read_sorted_rows(partitions_[partition_index]);
+    for (const Row& stored_row : stored_partition) {
+      for (const Row& row : std::ranges::equal_range(rows, get_key(stored_row), {}, get_key)) visit(stored_row, row);
+    }
   }
 }
 

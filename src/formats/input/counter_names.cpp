@@ -34,12 +34,15 @@ constexpr std::string_view kMeasures =
     "per by traffic volume usage throughput hits frames datagrams segments cells drops discards errors bits kb mb gb "
     "tb kib mib gib tib kbit mbit gbit tbit kbits mbits gbits tbits kilobits megabits gigabits bps kbps mbps gbps pps "
     "kpps mpps";
-// With a number, these attributes select a part of the traffic, so any unknown word before them can be a measure.
+// These attributes can select a part of the traffic, so any unknown word before them can be a measure.
 constexpr std::string_view kSelectors =
     "port sport dport proto protocol tos dscp cos as asn vlan cvlan vxlan vni vrf if iface interface class service "
     "exporter sensor";
 // They are not measures, as in outer_vlan1, dot1q_vlan2 and l4_port1.
-constexpr std::string_view kHeaderWords = "inner outer dot q l mpls bgp peer next prev";
+constexpr std::string_view kHeaderWords =
+    "inner outer dot q l mpls bgp peer next prev previous adjacent origin local remote target backend frontend listen "
+    "transport network tunnel napt xlate translated mapped native customer physical logical virtual of app application "
+    "qos";
 // Whole names, apart from qualifiers. Packet sampling does not divide the number of flows by its rate.
 constexpr std::string_view kAttributeNames =
     "flows trafficclass year month day hour minute sequencenum tcpcontrolbits mplscount hasmpls vprefixlength "
@@ -90,15 +93,10 @@ std::vector<std::string> split_words(std::string_view name) {
   return words;
 }
 
-// Returns true if `name`, whose last word other than qualifiers is that of `words`, can be a measure of the traffic
-// with an attribute.
-bool may_have_measure(std::string_view name, std::span<const std::string> words) {
+// Returns true if `words`, of which the last is an attribute, can name a measure of the traffic with that attribute.
+bool may_have_measure(std::span<const std::string> words) {
   if (std::ranges::any_of(words, [](const std::string& word) { return matches_word(word, kMeasures); })) return true;
-  const std::string normalized_name = normalize_name(name);
-  const bool has_number = std::ranges::any_of(
-      std::string_view("0123456789"), [&](char digit) { return normalized_name.contains(words.back() + digit); });
-  return has_number && matches_word(words.back(), kSelectors) &&
-         !std::ranges::all_of(words, [](const std::string& word) {
+  return matches_word(words.back(), kSelectors) && !std::ranges::all_of(words, [](const std::string& word) {
            return matches_word(word, kQualifiers) || matches_word(word, kAttributes) ||
                   matches_word(word, kHeaderWords);
          });
@@ -114,7 +112,7 @@ ColumnRole classify_column_name(std::string_view name) {
   if (std::ranges::any_of(split_names(kUnits, ' '), [&](const std::string& unit) { return letters.contains(unit); }))
     return ColumnRole::kUnknownWithUnit;
   while (!words.empty() && matches_word(words.back(), kQualifiers)) words.pop_back();
-  const bool is_attribute = !words.empty() && matches_word(words.back(), kAttributes) && !may_have_measure(name, words);
+  const bool is_attribute = !words.empty() && matches_word(words.back(), kAttributes) && !may_have_measure(words);
   return is_attribute ? ColumnRole::kAttribute : ColumnRole::kUnknown;
 }
 

@@ -54,9 +54,9 @@ bool has_unprintable_ipv4_address(const arrow::Array& array) {
 
 // Only a value of 4 printable bytes depends on the other values of its batch, and only outside an address field.
 ArrayPointer render_binary_exporters(const FieldBatch& batch, const ArrayPointer& array, std::string_view field_name,
-                                     const FlowFormat& format) {
+                                     const FlowBinding& binding) {
   const bool is_address_field = has_name(kExporterAddressFields, field_name);
-  const bool is_name_field = has_name(kExporterNameFields, field_name) && has_name(format.exporter, field_name);
+  const bool is_name_field = has_name(kExporterNameFields, field_name) && has_name(binding.format.exporter, field_name);
   const bool has_addresses = is_address_field || (is_name_field ? has_unprintable_ipv4_address(*array)
                                                                 : holds_ipv4_addresses(batch, *array, field_name));
   const ArrayPointer addresses = render_addresses(array);
@@ -66,7 +66,14 @@ ArrayPointer render_binary_exporters(const FieldBatch& batch, const ArrayPointer
     const bool is_address =
         size == kIpv4Size ? has_addresses
                           : size == kIpv6Size && is_address_field && !parse_ip_address(trim_spaces(text)).has_value();
-    return is_address || !is_name(text) ? get_bytes(*addresses, row) : text;
+    if (!is_address && is_name(text)) return text;
+    const std::string_view address_text = get_bytes(*addresses, row);
+    if (size == kIpv6Size && !binding.pads_ipv4_exporters.has_value() &&
+        classify_exporter_address(parse_ip_address(address_text).value_or(0)) == AddressFamily::kAmbiguous)
+      reject_field(batch, row, field_name, address_text,
+                   "these 16 bytes can also be an IPv4 address that is padded with zeros; pass --padded-exporters "
+                   "ipv4 or --padded-exporters ipv6");
+    return address_text;
   });
 }
 
@@ -114,7 +121,7 @@ void convert_arrays_to_text(FieldBatch& batch, const FlowBinding& binding, std::
       array = render_large_floats(batch, array, field_names[index], !is_fraction && kind != kString);
     }
     if (is_binary(*array) && kind != kBytes && is_in_list(fields.exporter))
-      array = render_binary_exporters(batch, array, field_names[index], binding.format);
+      array = render_binary_exporters(batch, array, field_names[index], binding);
     array = decode_text_values(array, kind);
     if (kind == kIp || kind == kIpv4) array = render_addresses(array);
   }

@@ -59,6 +59,7 @@ class FlowBinder {
       if (default_value != nullptr) bind_default(*default_value, first_word, source);
       binding_.description.column_sources.emplace_back(column.name, source);
     }
+    if (!format_.ethernet_type.empty()) binding_.pads_ipv4_exporters = options_.pads_ipv4_exporters;
     select_sampling_rate(schema);
     select_supporting_fields();
     binding_.sign_field = select_sign_field(table_, options_);
@@ -201,7 +202,8 @@ class FlowBinder {
     const OptionalFlowColumn* optional_column = find_optional_flow_column(column.name);
     const bool has_field = table_.has_field(column.name) || options_.field_names.contains(column.name);
     // If the collector omits keys, any record can introduce one, so AbsentKeyCheck decides at the end of the file.
-    const bool may_follow = table_.has_optional_fields && !format_.optional_keys.empty();
+    const bool is_declared_optional = std::ranges::contains(options_.optional_columns, column.name);
+    const bool may_follow = table_.has_optional_fields && (!format_.optional_keys.empty() || is_declared_optional);
     check_column_has_field(has_field || optional_column != nullptr || may_follow || has_default, column.name,
                            column.name);
     // The key of the column tcp_state is tcp.state.
@@ -211,8 +213,10 @@ class FlowBinder {
     const std::string_view default_list =
         has_field || optional_column == nullptr ? key : format_.*optional_column->fields;
     const FieldList list = select_column_fields(column.name, default_list, /*is_required=*/false);
-    const bool is_optional = optional_column != nullptr || !key_indexes.empty();
-    if (!has_default) add_checked_key(column, list, is_optional ? KeyKind::kOptional : KeyKind::kUnknown);
+    const bool is_optional = optional_column != nullptr || !key_indexes.empty() || is_declared_optional;
+    const bool may_be_unset = format_.omits_unset_keys || !format_.optional_keys.empty() || column.type.kind == kString;
+    const KeyKind unlisted_kind = may_be_unset ? KeyKind::kUnknown : KeyKind::kNumber;
+    if (!has_default) add_checked_key(column, list, is_optional ? KeyKind::kOptional : unlisted_kind);
     binding_.extra_columns.push_back(
         {.type = column.type,
          .first_word = first_word,
@@ -266,6 +270,7 @@ class FlowBinder {
     for (const ExtraColumn& column : binding_.extra_columns) {
       if (has_output_fields && column.conversion == Conversion::kTime) binding_.output_time.append_range(column.fields);
     }
+    binding_.has_output_fields = has_output_fields;
     const CounterOrigin origin{.columns = sampled_columns_,
                                .unapplied_rate_name = format_.sampling_rate,
                                .may_be_output = has_output_fields && binding_.output_time.empty()};

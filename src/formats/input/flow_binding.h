@@ -55,6 +55,7 @@ enum class KeyKind : uint8_t {
   kRequired,  // Every record has it.
   kOptional,  // The collector omits it if it is unset or not configured.
   kUnknown,   // It is optional if any record of the file has it.
+  kNumber,    // No string. Its collector writes zeros too, so a record without it may have lost a value other than 0.
 };
 
 // The JSON key of a column that would store a default value without it.
@@ -78,8 +79,10 @@ struct FlowBinding {
   SamplingRule sampling;
   // If only the notation of this time tells the file from an export: a row's rate is undecided if it has a UTC offset.
   FieldList output_time;
+  bool has_output_fields = false;  // Without an option for the rate, an export of the schema has the file's fields.
   int64_t max_duration = INT64_MAX;
   bool clamps_duration = false;
+  std::optional<bool> pads_ipv4_exporters = false;  // See InputOptions.
   // False for a schema without addresses and counters, which also takes the rows that are not flows.
   bool selects_flows = false;
   MappingDescription description;

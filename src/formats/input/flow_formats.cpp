@@ -38,6 +38,7 @@ constexpr auto kFlowFormats = std::to_array<FlowFormat>({
      .out_if = "out",
      .ambiguous_protocols = "idpr",
      .marker_prefixes = "Summary|flows",
+     .has_out_counters = true,
      .has_local_times = true,
      .has_dotted_icmp_port = true,
      .has_summary_trailer = true},
@@ -65,6 +66,7 @@ constexpr auto kFlowFormats = std::to_array<FlowFormat>({
      .undecided_row_types = kFirewallUpdateEvent,
      .repeated_rows = kFirewallDeleteRows,
      .ambiguous_protocols = "idpr",
+     .has_out_counters = true,
      .has_local_times = true,
      .has_dotted_icmp_port = true},
     {.name = "nfdump JSON",
@@ -95,6 +97,7 @@ constexpr auto kFlowFormats = std::to_array<FlowFormat>({
                       "ip4_router|ip6_router|in_src_mac|in_dst_mac|out_src_mac|out_dst_mac|src_geo|dst_geo|label|"
                       "connect_id|event|event_id|xevent_id",
      .ambiguous_protocols = "idpr",
+     .has_out_counters = true,
      .has_local_times = true,
      .has_dotted_icmp_port = true},
     {.name = "SiLK rwcut",
@@ -173,6 +176,7 @@ constexpr auto kFlowFormats = std::to_array<FlowFormat>({
      .dst_as = "jsonPayload.dest_location.asn|dest_location.asn",
      .row_type = "jsonPayload.reporter|reporter",
      .has_reporter_types = true,
+     .omits_unset_keys = true,
      .note = "Google Cloud counts payload bytes only, and both ends of a flow may report it; --keep "
              "jsonPayload.reporter tells them apart"},
     {.name = "Azure flow logs",  // The names are those of headerless_layouts.cpp.

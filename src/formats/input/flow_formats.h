@@ -71,7 +71,9 @@ struct FlowFormat {
   FlagNotation flag_notation = FlagNotation::kDecimalOrLetters;
   uint64_t default_packet_count = 0;
   bool has_paired_byte_counts = false;  // A file has the second field of bytes in all records or in none.
+  bool has_out_counters = false;        // The second fields of packets and bytes can repeat the first.
   bool has_reporter_types = false;      // A row's type is the end of the connection that reported it.
+  bool omits_unset_keys = false;        // In JSON. A format with optional_keys does so too.
   bool has_local_times = false;
   bool has_utc_times = false;         // Although they are written without an offset.
   bool has_dotted_icmp_port = false;  // dst_port is written as TYPE.CODE.

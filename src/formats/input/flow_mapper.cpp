@@ -17,6 +17,9 @@ namespace {
 using enum TypeKind;
 using FlowRecord = std::array<Word, kFlowWordCount>;
 
+constexpr Word kTcpProtocol = 6;
+constexpr std::string_view kOutCounterType = "out";  // For --store-type and --skip-type.
+
 // Argus's names; "man" is its management record.
 bool is_link_layer_protocol(std::string_view name) {
   static constexpr auto kNames = std::to_array<std::string_view>(
@@ -49,6 +52,10 @@ struct RowStatistics {
   bool has_reverse_bytes = false;    // In some record.
   bool lacks_reverse_bytes = false;  // In some record.
   size_t open_connection_count = 0;  // The records that can be from Zeek's conn_long.
+  bool has_scaled_row = false;       // A sampled record resembles one whose rate is already applied.
+  bool has_unscaled_row = false;     // A counter is no multiple of its record's rate.
+  // By exporter_id: true if a TCP flow with payload has equal `in` and `out` counters, and false if any flow's differ.
+  std::map<Word, bool> repeats_counters;
 
   void merge_statistics(const RowStatistics& other) {
     totals += other.totals;
@@ -59,6 +66,13 @@ struct RowStatistics {
     has_reverse_bytes |= other.has_reverse_bytes;
     lacks_reverse_bytes |= other.lacks_reverse_bytes;
     open_connection_count += other.open_connection_count;
+    has_scaled_row |= other.has_scaled_row;
+    has_unscaled_row |= other.has_unscaled_row;
+    for (const auto& [exporter_id, is_repeated] : other.repeats_counters) add_out_counters(exporter_id, is_repeated);
+  }
+
+  void add_out_counters(Word exporter_id, bool is_repeated) {
+    repeats_counters.try_emplace(exporter_id, true).first->second &= is_repeated;
   }
 };
 
@@ -99,7 +113,7 @@ class FlowMapper final : public RecordMapper {
       reader.duration_unit = find_duration_unit(*array).value_or(reader.duration_unit);
     }
     RowStatistics statistics{.totals = {.row_count = end - begin}};
-    std::vector<ConnectionRegistry::Row> connections;
+    std::vector<ConnectionRegistry::DatedRow> connections;
     try {
       for (reader.row = begin; reader.row < end; ++reader.row) {
         FlowRecord record{};
@@ -107,9 +121,11 @@ class FlowMapper final : public RecordMapper {
           context.chunk.count_skipped_row(reason);
         } else {
           absent_keys_.check_row(reader);
-          append_record(reader, record, context.parser, block);
+          const SamplingRate rate = append_record(reader, record, context.parser, block);
+          if (rate.is_sampled() && !statistics.has_unscaled_row) compare_with_rate(reader, record, rate, statistics);
           if (connection_field_) append_connection(reader, record, connections);
           if (compares_reporters_) append_reporter(reader, record, connections);
+          if (compares_event_types_) append_event_hour(record, connections);
           if (state_field_ && is_open_connection(reader, record)) ++statistics.open_connection_count;
         }
       }
@@ -119,10 +135,8 @@ class FlowMapper final : public RecordMapper {
     }
     if (!connections.empty()) context.connections.add_rows(connections);
     context.chunk.unstored_keys.insert_range(compared_keys_);
-    if (!format_.flow_event_type.empty() && binding_.selects_flows && statistics.totals.record_count > 0 &&
-        !row_types_.find_requested_action(format_.flow_event_type)) {
+    if (compares_event_types_ && statistics.totals.record_count > 0)
       context.event_types.add_type(format_.flow_event_type);
-    }
     statistics.has_unknown_protocol = reader.has_unknown_protocol;
     statistics.has_missing_counter = reader.has_missing_counter;
     const std::scoped_lock lock(mutex_);
@@ -146,6 +160,14 @@ class FlowMapper final : public RecordMapper {
                 "every row of this Zeek log is a connection that was open after 10 minutes, as in conn_long, whose "
                 "running counters the conn log repeats; pass --store-type conn if it is the conn log, or else put "
                 "conn_long in the file's name and pass --skip-type conn_long");
+    check_input(
+        !statistics_.has_scaled_row || statistics_.has_unscaled_row || options_.applies_sampling_rate.has_value(),
+        "every counter is a multiple of its row's sampling rate: {}", binding_.sampling.get_refusal());
+    check_input(!std::ranges::contains(statistics_.repeats_counters | std::views::values, true),
+                "every flow of an exporter has out counters that equal its in counters, so they can repeat its "
+                "traffic; pass --skip-type {0} to omit the out counters of each such flow, or --store-type {0} if they "
+                "count the other direction",
+                kOutCounterType);
     auto& notes = description.notes;
     absent_keys_.finish_file(notes);
     binding_.sampling.finish_file(description);
@@ -169,6 +191,31 @@ class FlowMapper final : public RecordMapper {
   }
 
  private:
+  // Tercet's output has multiples of the rate. So has a collector's row by chance, but hardly in its packets too.
+  void compare_with_rate(FlowRowReader& reader, const FlowRecord& record, SamplingRate rate,
+                         RowStatistics& statistics) const {
+    const Word packet_count = reader.read_total(fields_.packets);
+    statistics.has_unscaled_row = record[kByteCount] % rate.population != 0 || packet_count % rate.population != 0;
+    statistics.has_scaled_row |= packet_count > 0 || (binding_.has_output_fields && record[kByteCount] > 0);
+  }
+
+  // Some exporters report a flow's traffic as it enters and as it leaves, where others report its two directions.
+  void resolve_out_counters(FlowRowReader::Counter packets, FlowRowReader::Counter bytes, FlowRecord& record,
+                            RowStatistics& statistics) const {
+    constexpr Word kMaxHeaderSize = 100;  // Of IPv6 and TCP.
+    if (bytes.total == 0 || out_counter_action_ == RowAction::kStore) return;
+    const auto is_repeated = [](const FlowRowReader::Counter& counter) {
+      return counter.total - counter.reverse == counter.reverse;
+    };
+    const bool has_equal_counters = is_repeated(packets) && is_repeated(bytes);
+    if (out_counter_action_ == RowAction::kSkip) {
+      if (has_equal_counters) record[kPacketCount] = packets.reverse, record[kByteCount] = bytes.reverse;
+    } else if (!has_equal_counters ||
+               (record[kProtocol] == kTcpProtocol && bytes.total / kMaxHeaderSize > packets.total)) {
+      statistics.add_out_counters(record[kExporterId], has_equal_counters);
+    }
+  }
+
   // For a file in which a record lacks the second field of bytes.
   void check_reverse_bytes() {
     const std::vector<std::string> names = split_names(format_.bytes, '+');
@@ -234,7 +281,8 @@ class FlowMapper final : public RecordMapper {
   }
 
   // The two ends have their own intervals and samples, so only the addresses, ports and protocol are compared.
-  void append_reporter(FlowRowReader& reader, FlowRecord record, std::vector<ConnectionRegistry::Row>& rows) const {
+  void append_reporter(FlowRowReader& reader, FlowRecord record,
+                       std::vector<ConnectionRegistry::DatedRow>& rows) const {
     const std::string_view reporter = read_row_type(reader);
     if (reporter.empty() || row_types_.find_requested_action(reporter)) return;
     // An invalid value that is not stored is no error, and is compared as text.
@@ -244,23 +292,35 @@ class FlowMapper final : public RecordMapper {
       const std::optional<double> number = text.empty() ? 0 : try_parse_number<double>(text);
       record[word] = number ? encode_f64(*number) : hash_bytes(view_bytes(text));
     }
-    rows.push_back(
-        {.connection_hash = hash_endpoints(1, record),
-         .duration_bits = static_cast<uint32_t>(hash_bytes(view_bytes(reporter))) & ConnectionRegistry::kDurationMask,
-         .is_reporter_row = true});
+    const ConnectionRegistry::Row row{
+        .connection_hash = hash_endpoints(1, record),
+        .duration_bits = static_cast<uint32_t>(hash_bytes(view_bytes(reporter))) & ConnectionRegistry::kDurationMask,
+        .kind = ConnectionRegistry::RowKind::kGoogle};
+    rows.push_back({row, get_start_hour(record) / 24});
+  }
+
+  static uint32_t get_start_hour(const FlowRecord& record) {
+    return static_cast<uint32_t>(decode_i64(record[kStartTime]) / 3'600'000);
+  }
+
+  void append_event_hour(const FlowRecord& record, std::vector<ConnectionRegistry::DatedRow>& rows) const {
+    const uint32_t hour = get_start_hour(record);
+    const ConnectionRegistry::Row row{.connection_hash = mix_bits(record[kExporterId] << 32 | hour),
+                                      .duration_bits = format_.flow_event_type == "netflow",
+                                      .kind = ConnectionRegistry::RowKind::kSuricata};
+    if (!std::ranges::contains(rows, row, &ConnectionRegistry::DatedRow::row)) rows.push_back({row, hour / 24});
   }
 
   // Returns true if the row has no log name, and conn_long can have it. By default, that log starts at 10 minutes.
   bool is_open_connection(FlowRowReader& reader, const FlowRecord& record) const {
     constexpr Word kMinDurationMs = 600'000;
-    constexpr Word kTcpProtocol = 6;
     return record[kDuration] >= kMinDurationMs && row_types_.resolve_type(read_row_type(reader)).empty() &&
            (record[kProtocol] != kTcpProtocol ||
             contains_word({"S0", "S1", "S2", "S3", "OTH"}, reader.read_field(*state_field_)));
   }
 
   void append_connection(FlowRowReader& reader, const FlowRecord& record,
-                         std::vector<ConnectionRegistry::Row>& rows) const {
+                         std::vector<ConnectionRegistry::DatedRow>& rows) const {
     const std::string_view type = row_types_.resolve_type(read_row_type(reader));
     const std::string_view id = reader.read_field(*connection_field_);
     // Rows with a sign can retract a connection and correct its duration.
@@ -268,10 +328,12 @@ class FlowMapper final : public RecordMapper {
     if (has_sign || FlowRowReader::is_unset(id) || (!type.empty() && type != format_.flow_row_type)) return;
     // The counters differ too, if the schema has no duration.
     const Word duration = fields_.duration.empty() ? record[kByteCount] + record[kPacketCount] : record[kDuration];
-    rows.push_back({.connection_hash = hash_endpoints(hash_bytes(view_bytes(id)), record),
-                    .start_time_bits = static_cast<uint32_t>(record[kStartTime]),
-                    .duration_bits = static_cast<uint32_t>(duration) & ConnectionRegistry::kDurationMask,
-                    .has_log_name = !type.empty()});
+    const ConnectionRegistry::Row row{
+        .connection_hash = hash_endpoints(hash_bytes(view_bytes(id)), record),
+        .start_time_bits = static_cast<uint32_t>(record[kStartTime]),
+        .duration_bits = static_cast<uint32_t>(duration) & ConnectionRegistry::kDurationMask,
+        .kind = type.empty() ? ConnectionRegistry::RowKind::kUnnamedZeek : ConnectionRegistry::RowKind::kNamedZeek};
+    rows.push_back({row, get_start_hour(record) / 24});
   }
 
   std::string_view read_row_type(FlowRowReader& reader) const {
@@ -359,6 +421,8 @@ class FlowMapper final : public RecordMapper {
     const auto packets = reader.read_counter(fields_.packets);
     record[kPacketCount] = packets ? packets->total : format_.default_packet_count;
     record[kByteCount] = bytes->total;
+    if (format_.has_out_counters)
+      resolve_out_counters(packets.value_or(FlowRowReader::Counter{}), *bytes, record, statistics);
     reader.has_missing_counter |= !packets && !fields_.packets.empty();
     (bytes->has_reverse ? statistics.has_reverse_bytes : statistics.lacks_reverse_bytes) = true;
     ++statistics.totals.record_count;
@@ -367,7 +431,8 @@ class FlowMapper final : public RecordMapper {
     return {};
   }
 
-  void append_record(FlowRowReader& reader, const FlowRecord& record, FieldParser& parser, Block& block) const {
+  // Returns the sampling rate that was applied.
+  SamplingRate append_record(FlowRowReader& reader, const FlowRecord& record, FieldParser& parser, Block& block) const {
     Word* const words = block.get_mutable_words(0) + block.get_row_count();
     const size_t stride = block.get_stride();
     for (const auto& [word, flow_word] : binding_.copied_words) words[word * stride] = record[flow_word];
@@ -378,10 +443,11 @@ class FlowMapper final : public RecordMapper {
       }
       read_extra_column(reader, record, column, parser, words + column.first_word * stride, stride);
     }
-    reader.apply_sampling_rate(words, stride);
+    const SamplingRate rate = reader.apply_sampling_rate(words, stride);
     words[sign_word_ * stride] =
         binding_.sign_field ? parse_sign(reader.read_field(*binding_.sign_field), options_) : default_sign_;
     block.set_row_count(block.get_row_count() + 1);
+    return rate;
   }
 
   static void read_extra_column(FlowRowReader& reader, const FlowRecord& record, const ExtraColumn& column,
@@ -431,6 +497,7 @@ class FlowMapper final : public RecordMapper {
   const FlowFormat& format_ = binding_.format;
   const FlowFields& fields_ = binding_.fields;
   const RowTypeRule row_types_;
+  const std::optional<RowAction> out_counter_action_ = row_types_.find_requested_action(kOutCounterType);
   AbsentKeyCheck absent_keys_{binding_};
   const ProtocolAliases protocol_aliases_;
   const std::vector<std::string> empty_statuses_;
@@ -441,6 +508,8 @@ class FlowMapper final : public RecordMapper {
   std::vector<std::pair<FlowWord, FieldList>> unstored_endpoints_;
   std::vector<std::string> compared_keys_;  // Not stored. The JSON decoder reports only the keys that are not selected.
   const bool compares_reporters_ = must_compare_reporters();
+  const bool compares_event_types_ = !format_.flow_event_type.empty() && binding_.selects_flows &&
+                                     !row_types_.find_requested_action(format_.flow_event_type);
   const size_t sign_word_;
   const Word default_sign_;
   const bool has_header_line_;

@@ -79,12 +79,12 @@ class FlowRowReader {
     return read_counter(list).value_or(Counter{default_total}).total;
   }
 
-  // Multiplies the counters of the row's record, which is at `words`, by its sampling rate.
-  void apply_sampling_rate(Word* words, size_t stride) {
+  // Multiplies the counters of the row's record, which is at `words`, by its sampling rate, and returns the rate.
+  SamplingRate apply_sampling_rate(Word* words, size_t stride) {
     constexpr Word kNetFlow5RateMask = 0x3FFF;
     const SamplingRule& rule = binding_.sampling;
     SamplingRate rate = rule.read_rate(texts_, row, parser_, field_index);
-    if (!rate.is_sampled()) return;
+    if (!rate.is_sampled()) return rate;
     const size_t rate_field_index = field_index;
     const bool has_output_time = !binding_.output_time.empty() &&
                                  parse_iso_time(read_text(binding_.output_time)).value_or(ParsedTime{}).has_offset;
@@ -96,6 +96,7 @@ class FlowRowReader {
     field_index = rate_field_index;
     check_input(!has_output_time, "{}", rule.get_refusal());
     rule.scale_row(rate, texts_, row, words, stride);
+    return rate;
   }
 
   std::optional<int64_t> read_time(const FieldList& list, int64_t min_time = 0) {
@@ -194,7 +195,7 @@ class FlowRowReader {
       if (is_unset(text) || is_zero(text) || text == "::") continue;
       const arrow::Array* array = batch_.find_array(field_index);
       if (array == nullptr || !is_nan(*array, row))
-        return exporters_.get_exporter_id(text, format_.has_base64_exporter, parser_);
+        return exporters_.get_exporter_id(text, {format_.has_base64_exporter, binding_.pads_ipv4_exporters}, parser_);
     }
     return 0;
   }

@@ -38,8 +38,9 @@ struct InputFile {
   std::vector<PartitionField> partition_fields;  // Outermost first.
   std::shared_ptr<const Schema> export_schema;   // Set for a part of a Tercet export.
   bool may_be_empty = true;
-  std::optional<uint64_t> size;  // Absent for a pipe.
-  std::string canonical_path;    // Empty unless it is a regular file with a name.
+  std::optional<uint64_t> size;      // Absent for a pipe.
+  std::string canonical_path;        // Empty unless it is a regular file with a name.
+  bool may_have_denied_log = false;  // It was listed in a partition of a directory whose log may not be listed.
   // These four are set if the log of a table format lists the file.
   std::string table_directory;
   std::shared_ptr<const LoggedTableVersion> table_version;

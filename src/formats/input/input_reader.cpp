@@ -16,6 +16,7 @@
 #include "formats/input/input_files.h"
 #include "formats/input/readers.h"
 #include "formats/input/row_types.h"
+#include "formats/input/table_formats.h"
 #include "record/checksum.h"
 #include "record/earlier_schema_view.h"
 
@@ -116,7 +117,7 @@ struct InputReader::State {
   std::atomic<uint64_t> progress_bytes = 0;
   ExporterRegistry exporters;
   EventTypeRegistry event_types;
-  ConnectionRegistry connections;
+  std::shared_ptr<ConnectionRegistry> connections = std::make_shared<ConnectionRegistry>();
   DeviceNameRegistry device_names;
 
   std::mutex mutex;  // Guards the rest.
@@ -155,9 +156,16 @@ struct InputReader::State {
     std::unique_ptr<Table> table = open_table(
         input.files[index], options, [this](auto names) { return is_known_header(names); }, progress_bytes,
         device_names);
+    check_input(
+        !input.files[index].may_have_denied_log || options.assumes_plain_files || table->format_name != "Parquet",
+        "the credentials may list this partition but not the _delta_log above it, so the object can be a "
+        "removed file of a Delta Lake table; allow s3:ListBucket and s3:GetObject for _delta_log, or pass "
+        "--plain-files if there is no such table");
+    const bool is_iceberg_file =
+        table->is_iceberg_file || (table->has_field_ids && has_iceberg_file_name(table->file_name));
     // The log of a Delta Lake table that was converted from Iceberg lists its current files.
     check_input(
-        !table->is_iceberg_file || !input.files[index].table_directory.empty(),
+        !is_iceberg_file || !input.files[index].table_directory.empty(),
         "this is a data file of an Iceberg table, so it can have deleted, replaced or uncommitted rows; export "
         "the table as Parquet files to another directory, with an Iceberg reader such as Spark, and ingest those");
     return std::make_shared<OpenFile>(index, std::move(table));
@@ -353,7 +361,7 @@ struct InputReader::State {
       if (file.index != file_index) run_at_position({}, flush_block);
       file_index = file.index;
       MappingContext mapping{context, FieldParser(file.mapper->value_options), ExporterCache(exporters), event_types,
-                             connections};
+                             *connections};
       context.consume_batch = [&] {
         file.table->fill_constant_fields(context.batch);
         for (size_t begin = 0, end = 0; begin < context.batch.row_count; begin = end) {
@@ -436,7 +444,7 @@ InputReport InputReader::read_blocks(size_t thread_count, const BlockConsumer& c
   state_->finish_closed_files(lock);
   if (state_->error) std::rethrow_exception(state_->error);
   check_invariant(state_->unfinished_files.empty(), "{} input files are still open", state_->unfinished_files.size());
-  state_->connections.check_rows();
+  state_->connections->check_rows();
   InputReport& report = state_->report;
   check_input(state_->options.applies_sampling_rate != true || state_->has_sampled_counters || report.record_count == 0,
               "--apply-sampling-rate would change no value, since no file has both a sampling rate and a counter; name "
@@ -454,6 +462,7 @@ InputReport InputReader::read_blocks(size_t thread_count, const BlockConsumer& c
         "table, removed files are read too",
         directory));
   report.device_names = state_->device_names.take_names();
+  report.connections = state_->connections;
   report.exporter_names = state_->exporters.take_names();
   return std::move(report);
 }

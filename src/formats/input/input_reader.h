@@ -21,6 +21,7 @@ struct InputReport {
   std::set<std::string> notes;
   ExporterNames exporter_names;
   LldpNames device_names;
+  std::shared_ptr<const ConnectionRegistry> connections;
   std::vector<std::vector<EndRecords>>
       end_records;  // By the number of added columns that they cover, then by file index.
 };

@@ -72,6 +72,7 @@ std::unique_ptr<RecordMapper> create_mapper(Table& table, const Schema& schema, 
   for (const std::string& name : options.dropped_fields) {
     check_input(!schema.find_column(name), "--drop {} cannot remove a column of the dataset or of --schema", name);
   }
+  for (const std::string& name : options.optional_columns) schema.get_column_index(name);
   validate_scaled_columns(schema, options);
   const auto device_columns = find_device_columns(schema);
   const auto is_copied = [&](size_t column_index) {

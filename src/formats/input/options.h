@@ -49,6 +49,10 @@ struct InputOptions {
   std::vector<std::string> stored_row_types;   // Zeek logs or firewall events whose rows are flows,
   std::vector<std::string> skipped_row_types;  // and those whose rows are not.
   std::vector<std::string> dropped_fields;     // Left out of an inferred schema.
+  std::vector<std::string> optional_columns;   // A collector's JSON record may lack their keys.
+  // Whether goflow's 16-byte exporter that ends in 12 zeros is an IPv4 address. By default, its first byte decides.
+  std::optional<bool> pads_ipv4_exporters;
+  bool assumes_plain_files = false;  // Objects whose table log is inaccessible belong to no table.
   // Whether LLDP names are stored in lower case without a domain. By default, two spellings of a name are an error.
   std::optional<bool> removes_domains;
   std::function<std::set<std::string>()> list_stored_devices;  // Null for a new dataset.

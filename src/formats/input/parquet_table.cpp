@@ -46,6 +46,10 @@ class ParquetTable final : public Table {
     set_field_names(schema_->field_names());
     is_job_output = has_job_output_metadata(*schema_);
     is_iceberg_file = metadata_->key_value_metadata() && metadata_->key_value_metadata()->Contains("iceberg.schema");
+    const auto has_field_id = [&](int leaf) {
+      return metadata_->schema()->Column(leaf)->schema_node()->field_id() >= 0;
+    };
+    has_field_ids = std::ranges::all_of(std::views::iota(0, metadata_->num_columns()), has_field_id);
     is_empty = metadata_->num_rows() == 0;
     // Spark and Hive write instants as INT96.
     for (int leaf = 0; leaf < metadata_->num_columns(); ++leaf) {

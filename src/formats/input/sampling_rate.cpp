@@ -31,6 +31,12 @@ struct Element {
 constexpr auto kElements = std::to_array<Element>({
     {.name = "samplingRate"},
     {.name = "sampleRate"},
+    {.name = "samplingRatio"},
+    {.name = "sampleRatio"},
+    {.name = "samplingFactor"},
+    {.name = "sampleFactor"},
+    {.name = "samplingMultiplier"},
+    {.name = "sampleMultiplier"},
     {.name = "samplingInterval"},
     {.name = "samplerRandomInterval"},
     {.name = "meanSkipCount"},

@@ -73,6 +73,17 @@ bool are_commas_in_values(const SampleRow& row, const InputOptions& options) {
   return !row.line.contains('"') && std::ranges::all_of(row.fields | std::views::drop(1), continues_value);
 }
 
+// Returns true if each comma in the rows of `spaces` can be the decimal mark of a number, as in "r1 r2 1,5".
+bool has_only_decimal_commas(const Reading& spaces) {
+  const auto is_value = [](std::string field) {
+    const size_t offset = field.find(',');
+    return offset == field.npos || (offset > 0 && offset + 1 < field.size() && is_digit(field[offset + 1]) &&
+                                    classify_text(field.replace(offset, 1, ".")) <= TypeKind::kF64);
+  };
+  return std::ranges::all_of(spaces.rows,
+                             [&](const SampleRow* row) { return std::ranges::all_of(row->fields, is_value); });
+}
+
 // Returns true if `delimited` is no other reading than `spaces`, which has no more misfits.
 bool is_subsumed(const Reading& delimited, const Reading& spaces, const InputOptions& options) {
   if (delimited.separator == ',')
@@ -117,7 +128,8 @@ const Candidate& choose_separator(std::span<const Candidate> candidates, const I
   const bool has_stray_quotes = spaces.quote_count < delimited.quote_count && delimited.rows[0]->line.contains('"');
   if (has_more_rows || has_stray_quotes ||
       (options.has_header != true && spaces.quote_count <= delimited.quote_count &&
-       count_typed_values(spaces) > count_typed_values(delimited)))
+       (count_typed_values(spaces) > count_typed_values(delimited) ||
+        (delimited.separator == ',' && has_only_decimal_commas(spaces)))))
     reject_readings(delimited, spaces);
   return *delimited.candidate;
 }

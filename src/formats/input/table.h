@@ -124,6 +124,7 @@ class Table {
   bool is_export_part = false;                  // Tercet wrote it.
   bool is_job_output = false;                   // Its rows come from the Python client's read_output.
   bool is_iceberg_file = false;                 // An Iceberg writer wrote it, as a data file of a table.
+  bool has_field_ids = false;                   // Parquet only. Every field has one, as Iceberg requires.
   bool has_header_line = false;                 // Delimited text only.
   bool requires_line_end = false;               // Text only. A last row without one is truncated.
   bool has_header = true;                       // Otherwise the fields are named column1, column2...

@@ -58,7 +58,24 @@ std::string_view detect_format_by_path(const Path& path) {
   return {};
 }
 
+// Returns true if `directory` is a NAME=VALUE partition of a directory whose log may not be listed.
+bool is_partition_of_denied_directory(Path directory) {
+  while (directory.filename().native().contains('=') && has_input_parent(directory)) {
+    directory = directory.parent_path();
+    if (is_input_listing_denied(directory / kDeltaLogName)) return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+bool has_iceberg_file_name(const std::string& name) {
+  // PARTITION-TASK-UUID, from the Java and Python libraries, or Trino's QUERY_ID-UUID.
+  static const std::regex kName(
+      "([0-9]{5,}-[0-9]+|[0-9]{8}_[0-9]{6}_[0-9]{5}_[0-9a-z]{5})-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}(-[0-9]+)*"
+      "(-deletes)?[.]parquet");
+  return std::regex_match(name, kName);
+}
 
 TableResolver::LoggedTable* TableResolver::find_table(const Path& directory) {
   const auto [entry, is_new] = tables_.try_emplace(directory);
@@ -125,6 +142,7 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
         refuse_table({path.parent_path(), "Databricks"}, "its files can have replaced or uncommitted rows");
       if (const std::string_view format_name = detect_format_by_path(path); !format_name.empty())
         refuse_table({path.parent_path(), format_name}, "its files can have deleted, replaced or uncommitted rows");
+      file.may_have_denied_log = is_directory_entry && is_partition_of_denied_directory(path.parent_path());
       continue;
     }
     const DeltaSnapshot& snapshot = load_snapshot(*table);

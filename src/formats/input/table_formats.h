@@ -9,6 +9,9 @@
 
 namespace tercet {
 
+// Returns true if an Iceberg writer names its data files like `name`.
+bool has_iceberg_file_name(const std::string& name);
+
 // The tables that one input touches. Each method throws kInvalidInput for a table that cannot be read.
 class TableResolver {
  public:

@@ -1,0 +1,22 @@
+# Two reports of a flow in separate ingests count twice (part of N18)
+
+**Found by** a review of the recorded limits, and an input tester (models). Google Cloud's two reporters, Zeek's unnamed `conn_long` and
+Suricata's `netflow` events were refused only within one ingest. A follower's commits are separate ingests.
+
+**Cause.** The dataset has neither the reporter, the `uid` nor the event type.
+
+**Fix.** The file registry keeps 128 rows of `ConnectionRegistry` for each day and log, and all rows of a later ingest are compared with them.
+For Suricata a row is an hour of one exporter, so the comparison is complete up to five exporters. For Zeek the longest connections are kept,
+since `conn_long` repeats all of those. For Google Cloud the hash selects them, so every ingest selects the same ones. Each row has the undo key
+of its batch. The registry's guard orders concurrent ingests. `--skip-stored` uses it for one commit attempt and then only reads the samples
+again, since frequent small ingests would make a long one repeat its upload without end.
+
+**Rejected.** Remembering only that the dataset has both reporters refuses every ordinary Google log, which has `DEST` for inbound traffic.
+
+**Still open.** Repeated connections that are all outside the sample. An exact comparison needs about 16 bytes for every connection, for as long
+as the records live, and the registry never forgets an entry. What 0.4.0 stored is not remembered.
+
+**Cost.** 4 KiB of registry for each day and log, rewritten by an ingest that changes it. After the retraction of Suricata events, or the undo of
+several batches that share an hour or a connection, the other report needs `--store-type`.
+
+**Tests.** `tests/test_ingest_repeated_traffic.py`. The `unsampled` cases of `tests/test_open_readers.py` are expected failures.
