@@ -270,3 +270,27 @@ def test_a_collectors_record_without_a_kept_number_needs_an_option(record_count)
     if record_count == 1:
         assert [(record["n"], record["site"]) for record in document["records"]] == [(7, "a"), (0, "")]
     assert "typo" in read_error(text, "--optional=typo")
+
+
+@pytest.mark.parametrize("separator", ",;|\t ")
+@pytest.mark.parametrize("line_end", ["\r\r\n", "\r\r\r\n"])
+def test_no_carriage_return_of_a_line_ending_is_stored(separator, line_end):
+    text = 'bytes,customer\n5,acme\n6,"globex"\n'.replace(",", separator).replace("\n", line_end)
+    assert read_rows(text) == ["5,acme", "6,globex"]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_rows"),
+    [
+        ("\r\nStartDevice EndDevice\r\n----------- ---------\r\nsw1         sw2\r\n\r\n", ["sw1,sw2"]),
+        ("src_device,dst_device\n------------,------------\nsw1,sw2\n", ["sw1,sw2"]),
+        ("region,bytes\n------,-----\nnord,5\nsud,6\n", ["nord,5", "sud,6"]),
+    ],
+)
+def test_the_underline_of_a_header_is_no_record(text, expected_rows):
+    assert read_rows(text * 2, "--header") == expected_rows * 2
+    assert preview_input(text, "--header")["skipped_rows"]["underline"] == 1
+
+
+def test_dashes_that_underline_no_header_are_values():
+    assert read_rows('host,site\n-,---\n"----","----"\nweb,paris\n') == ["-,---", "----,----", "web,paris"]

@@ -196,6 +196,21 @@ class DelimitedTable final : public TextTable {
     return false;
   }
 
+  // PowerShell and sqlcmd write dashes below each name, at least as many as it has characters. Fewer than three also
+  // stand for a missing value.
+  bool is_underline(std::span<const std::string_view> fields) const {
+    constexpr size_t kMinDashCount = 3;
+    size_t max_dash_count = 0;
+    for (const auto& [field, name] : std::views::zip(fields.first(stored_field_count), field_names)) {
+      const std::string_view text = trim_spaces(field);
+      const auto starts_character = [](uint8_t byte) { return byte >> 6 != 2; };
+      if (text.find_first_not_of('-') != text.npos || std::ssize(text) < std::ranges::count_if(name, starts_character))
+        return false;
+      max_dash_count = std::max(max_dash_count, text.size());
+    }
+    return max_dash_count >= kMinDashCount;
+  }
+
   // Returns false for a row to skip, and throws for a malformed one.
   bool is_record(std::string_view row, std::span<const std::string_view> fields, ChunkContext& context) const {
     const size_t field_count = stored_field_count;
@@ -209,6 +224,10 @@ class DelimitedTable final : public TextTable {
     }
     if (has_header_line && (trim_spaces(row) == header_line_ || (has_field_count && is_header(fields)))) {
       context.count_skipped_row("repeated header");
+      return false;
+    }
+    if (has_header_line && has_field_count && is_underline(fields)) {
+      context.count_skipped_row("underline");
       return false;
     }
     if ((!has_field_count || fields[field_count - 1].empty()) && read_trailer_line && read_trailer_line(fields))

@@ -106,7 +106,8 @@ size_t Dialect::split_row(std::string_view& text, std::vector<std::string_view>&
       fields.push_back(*field);
     } else {
       std::string_view unquoted(row.data() + start, offset - start);
-      if (is_last && unquoted.ends_with('\r')) unquoted.remove_suffix(1);
+      // Python's csv module ends rows with CR CR LF in a Windows text file.
+      while (is_last && unquoted.ends_with('\r')) unquoted.remove_suffix(1);
       fields.push_back(is_padded ? trim_spaces(unquoted) : unquoted);
     }
     start = offset + 1;

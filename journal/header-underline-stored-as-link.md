@@ -1,0 +1,10 @@
+# The dashes below a header became a link
+
+**Found by** the clients tester (a model). A link table from PowerShell's `Format-Table` or from `sqlcmd` gained a link between two devices
+of dashes, and so a component. Any table of strings gained a record.
+
+**Cause.** Only `-` and `--` were known, as absent devices.
+
+**Fix.** An unquoted row in which each value has only dashes, at least as many as its name has characters, is skipped and counted as `underline`.
+
+**Test.** The last two of `tests/test_ingest_readings.py`.
