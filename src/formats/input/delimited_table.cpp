@@ -232,7 +232,7 @@ class DelimitedTable final : public TextTable {
     }
     if ((!has_field_count || fields[field_count - 1].empty()) && read_trailer_line && read_trailer_line(fields))
       return false;
-    if (!row.ends_with('\n') && !row.ends_with('\r')) {
+    if (requires_line_end && !row.ends_with('\n') && !row.ends_with('\r')) {
       check_input(allows_truncation_, "{}", kMissingLineEndMessage);
       context.count_skipped_row(kTruncatedRowReason);
       return false;

@@ -125,7 +125,6 @@ class FlowMapper final : public RecordMapper {
           if (rate.is_sampled() && !statistics.has_unscaled_row) compare_with_rate(reader, record, rate, statistics);
           if (connection_field_) append_connection(reader, record, connections);
           if (compares_reporters_) append_reporter(reader, record, connections);
-          if (format_.has_out_counters && record[kDuration] == 0) append_instant(record, connections);
           if (compares_event_types_) append_event_hour(record, connections);
           if (state_field_ && is_open_connection(reader, record)) ++statistics.open_connection_count;
         }
@@ -302,15 +301,6 @@ class FlowMapper final : public RecordMapper {
 
   static uint32_t get_start_hour(const FlowRecord& record) {
     return static_cast<uint32_t>(decode_i64(record[kStartTime]) / 3'600'000);
-  }
-
-  // An ASA's update and its total have the same start time, no duration and different packet counts.
-  static void append_instant(const FlowRecord& record, std::vector<ConnectionRegistry::DatedRow>& rows) {
-    const ConnectionRegistry::Row row{
-        .connection_hash = hash_endpoints(record[kExporterId], record),
-        .start_time_bits = static_cast<uint32_t>(record[kStartTime]),
-        .duration_bits = static_cast<uint32_t>(record[kPacketCount]) & ConnectionRegistry::kDurationMask};
-    rows.push_back({row, get_start_hour(record) / 24});
   }
 
   void append_event_hour(const FlowRecord& record, std::vector<ConnectionRegistry::DatedRow>& rows) const {

@@ -28,6 +28,7 @@ constexpr std::string_view kHeaderWords =
 constexpr auto kMissingValueWords =
     std::to_array<std::string_view>({"", "na", "nat", "nil", "none", "null", "unknown"});
 
+bool has_digit(std::string_view text) { return std::ranges::any_of(text, is_digit); }
 bool is_long(std::string_view text) { return text.size() > 1; }
 
 bool is_mostly_typed(Rows records, size_t field_index) {
@@ -157,7 +158,7 @@ std::optional<bool> infer_has_header(Rows rows, char separator) {
                                                  : !is_typed_value(names[index]);
         });
     const bool is_link = !names[0].empty() && has_record_types && std::ranges::any_of(devices, [&](const auto& name) {
-      return is_typed_value(name) || is_repeated(name);
+      return has_digit(name) || is_repeated(name);
     });
     return is_link ? std::optional(false) : std::nullopt;
   }
@@ -167,7 +168,9 @@ std::optional<bool> infer_has_header(Rows rows, char separator) {
     return std::nullopt;
   // Above one column, neither a title nor a record differs from a header in its field count.
   if (names.size() == 1 && is_long(names[0]) && !has_only_common_names(names, records)) return std::nullopt;
-  return !has_header_names(names, records) ? std::nullopt : std::optional(true);
+  const bool may_be_link =
+      names.size() == 2 || (names.size() > 2 && names.size() <= kMaxEdgeListFieldCount && has_digit(names[0]));
+  return may_be_link && !has_header_names(names, records) ? std::nullopt : std::optional(true);
 }
 
 }  // namespace tercet
