@@ -175,3 +175,13 @@ def test_an_interrupted_command_ends_without_a_leader(start_cluster):
     cluster.kill_process("coordinator-0")
     process.send_signal(signal.SIGINT)
     assert process.wait(timeout=30) == -signal.SIGINT
+
+
+def test_the_percentiles_command_has_a_flag_for_sum_per(cluster):
+    text = "time,site,size\n2026-01-05T00:10:00Z,1,5\n2026-01-05T00:20:00Z,1,7\n2026-01-05T02:00:00Z,1,3\n"
+    cluster.run_command("ingest", "bins", write_text(cluster, text))
+    command = ["percentiles", "bins", "--column=size", "--percentiles=25,75,100", "--group-by=site", "--sum-per"]
+    (row,) = read_csv_rows(cluster, *command, "bin=time/1h,from=2026-01-05,to=2026-01-05T04:00:00Z")
+    assert [row[name] for name in ("p25", "p75", "p100")] == ["0", "3", "12"]
+    for value in ("time/1h", "bin=time/1h,bin=time/2h"):
+        assert "KEY=VALUE" in cluster.run_command(*command, value, expected_status=2).stderr

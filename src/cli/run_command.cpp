@@ -43,6 +43,18 @@ void add_field_flag(CLI::App& command, const JobField& flag, const std::shared_p
     const auto set_value = [=](const std::string& text) { (*job)[flag.name] = parse_field_value(text, is_number); };
     command.add_option_function<std::string>(option_names, set_value, flag.description)
         ->type_name(is_number ? "NUMBER" : "TEXT");
+  } else if (flag.type == JobFieldType::kObject) {
+    const auto set_members = [=](const std::string& text) {
+      Json& object = (*job)[flag.name] = Json::object();
+      for (const std::string& member : split_list(text, /*has_terms=*/false)) {
+        const size_t offset = member.find('=');
+        const std::string key = boost::trim_copy(member.substr(0, offset));
+        check_input(offset != member.npos && !object.contains(key), "{}: expected KEY=VALUE with a new key, found {:?}",
+                    flag.name, member);
+        object[key] = boost::trim_copy(member.substr(offset + 1));
+      }
+    };
+    command.add_option_function<std::string>(option_names, set_members, flag.description)->type_name("KEY=VALUE,...");
   } else {
     const auto set_values = [=](const std::vector<std::string>& texts) {
       // CLI11's delimiter would drop empty values.

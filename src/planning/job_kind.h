@@ -5,7 +5,7 @@
 
 namespace tercet {
 
-enum class JobFieldType : uint8_t { kText, kNumber, kBoolean, kTextList, kNumberList };
+enum class JobFieldType : uint8_t { kText, kNumber, kBoolean, kTextList, kNumberList, kObject };
 
 // A manifest field. The kind's command offers it as the flag with the same name in hyphenated form.
 struct JobField {
