@@ -125,12 +125,12 @@ class InputLister {
     for (const Path& directory : incomplete_exports_) remove_export(directory);
     while (true) {
       try {
-        return read_exported_parts(absolute_paths_, absolute_directories_);
+        return read_exported_parts(export_paths_, absolute_directories_);
       } catch (const Error& error) {
         add_entry_error(error);
         const std::string_view message = error.what();
         Path directory;  // The innermost one that the message names.
-        for (const Path& path : absolute_paths_ | std::views::filter(is_export_file)) {
+        for (const Path& path : export_paths_) {
           Path parent = path.parent_path();
           while (parent.filename().native().contains('=') && !is_input_present(parent / kExportManifestName))
             parent = parent.parent_path();
@@ -149,7 +149,7 @@ class InputLister {
       return is_export_file(path) && is_below(path, directory) &&
              (path.parent_path() == directory || path.lexically_relative(directory).begin()->native().contains('='));
     };
-    std::erase_if(absolute_paths_, is_removed);
+    std::erase_if(export_paths_, is_removed);
     std::erase_if(input_.files, [&](const InputFile& file) { return is_removed(get_absolute_path(file.path)); });
   }
 
@@ -180,7 +180,7 @@ class InputLister {
     // A machine that has encoded no part of an export has only the manifest.
     check_input(allows_empty_input_ || !paths.empty() || std::ranges::any_of(manifest_paths, is_export_manifest_file),
                 "{}: the directory has no files, other than hidden and temporary ones", directory);
-    absolute_paths_.merge(manifest_paths);
+    export_paths_.merge(manifest_paths);
     std::ranges::sort(paths);
     for (const std::string& path : paths) {
       try {
@@ -207,8 +207,9 @@ class InputLister {
     }
     if (!file.canonical_path.empty() && !tables_.resolve_file(file, is_directory_entry))
       return input_.obsolete_paths.push_back(path);
-    check_input(absolute_paths_.insert(get_absolute_path(path)).second, "{} is named twice",
-                path == "-" ? "stdin" : path);
+    const Path absolute_path = get_absolute_path(path);
+    check_input(absolute_paths_.insert(absolute_path).second, "{} is named twice", path == "-" ? "stdin" : path);
+    if (is_export_file(absolute_path)) export_paths_.insert(absolute_path);
     const auto [entry, is_new] = file_indexes_.try_emplace(file.canonical_path, input_.files.size());
     if (!is_new && !file.canonical_path.empty()) {
       throw_error(ErrorCode::kInvalidInput, "{} is named twice, since {} is the same file through a symbolic link",
@@ -221,7 +222,8 @@ class InputLister {
   std::set<std::string>* entry_errors_;
   InputFiles input_;
   TableResolver tables_;
-  std::set<Path> absolute_paths_;
+  std::set<std::string> absolute_paths_;  // A Path also allocates each component.
+  std::set<Path> export_paths_;           // The parts and manifests among them, and the manifests of directories.
   std::set<Path> absolute_directories_;
   std::set<Path> incomplete_exports_;           // Their directories.
   std::map<std::string, size_t> file_indexes_;  // By canonical path.

@@ -417,7 +417,13 @@ InputReader::InputReader(InputOptions options, std::optional<InputFiles> input)
   state.open_first_files();
 }
 
-InputReader::~InputReader() = default;
+InputReader::~InputReader() {
+  constexpr size_t kMinTrimmedFileCount = 4096;
+  const bool has_many_files = state_->input.files.size() >= kMinTrimmedFileCount;
+  state_.reset();
+  // The commit of these files allocates large arrays, which do not reuse the heaps of the threads.
+  if (has_many_files) ::malloc_trim(0);
+}
 
 const Schema& InputReader::get_schema() const { return *state_->options.schema; }
 bool InputReader::is_schema_inferred() const { return state_->is_schema_inferred; }
