@@ -5,6 +5,7 @@ import json
 import pyarrow.parquet as pq
 import pytest
 from support.cluster import TERCET_PROGRAM
+from support.commands import try_jobs
 from support.storage import finish_ingest, list_groups, read_parts
 from tercet import Client
 from test_ingest_checksum import upgraded_cluster  # noqa: F401
@@ -125,7 +126,7 @@ def test_an_invalid_column_changes_nothing(cluster):
         ("a", "u8", 256),
         ("a", "u8", ""),
         ("a", "u7", 0),
-        ("a", "timestamp", "2026-01-01"),
+        ("a", "timestamp", "2026-13-01"),
     ]:
         cluster.run_command(
             "dataset", "add-column", spool.dataset, name, "--type", type_name, "--default", default, expected_status=2
@@ -161,3 +162,33 @@ def test_segments_of_an_earlier_release_are_not_rewritten(upgraded_cluster):  # 
     assert cluster.run_json("ingest", "flows", path, "--skip-stored")["skipped_file_count"] == 1
     assert read_rows(spool, "site") == [(*row, "paris") for row in rows]
     assert [group["id"] for group in list_groups(cluster, "flows")] == group_ids
+
+
+def test_a_first_timestamp_column_can_be_added(cluster):
+    spool = Spool(cluster)
+    spool.write_file("a.parquet", range(10, 30_000))
+    spool.run_ingest("--batch-id", "a")
+    add_column(spool, "seen", "timestamp", "2026-01-05T00:00:00Z")
+    days = dict.fromkeys(range(10, 30_000), 5)
+    filters = {"seen < '2026-01-05'": range(5), "seen = '2026-01-05'": [5], "seen > '2026-01-05'": range(6, 10)}
+
+    def check_jobs():
+        for where, selected_days in filters.items():
+            expected = sorted(n for n, day in days.items() if day in selected_days)
+            assert [row[0] for row in read_rows(spool, "seen", where=where)] == expected
+            job = {"name": "sum", "kind": "totals", "dataset": spool.dataset, "sum": ["n"], "where": where}
+            job |= {"group_by": ["seen/1d"], "limit": 10, "order_by": "count", "incremental": True}
+            rows = try_jobs(cluster, [job])["sum"]["result"]["rows"]
+            assert sum(int(row["sum_n"]) for row in rows) == sum(expected)
+
+    check_jobs()
+    for n, day in [(1, 2), (2, 9)]:
+        ingest_text(spool, f"{n}.csv", f"n,seen\n{n},2026-01-0{day}T00:00:00Z\n")
+        days[n] = day
+        check_jobs()
+    cluster.run_command("dataset", "compact", spool.dataset)
+    cluster.run_command("dataset", "delete", spool.dataset, "--where", "seen > '2026-01-08'")
+    del days[2]
+    check_jobs()
+    result = cluster.run_command("dataset", "expire", spool.dataset, "--before", "2026-01-03", expected_status=2)
+    assert "created without a timestamp column" in result.stderr

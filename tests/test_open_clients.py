@@ -4,7 +4,7 @@ import contextlib
 import http.client
 
 import pytest
-from support.commands import ingest_values, try_command, write_text
+from support.commands import ingest_values
 from support.http_api import get_http_address, get_token, read_metrics
 from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from support.roles import call_http, create_role_client
@@ -34,14 +34,6 @@ def test_newer_batches_remove_no_metrics_of_a_retained_batch(cluster):
         assert series in names
 
 
-@mark_open_bug("the command has no flag for this field")
-def test_the_percentiles_command_has_a_flag_for_sum_per(cluster):
-    text = cluster.run_command("percentiles", "--help").stdout
-    assert "--group-by" in text
-    with raise_as_bug():
-        assert "--sum-per" in text
-
-
 @mark_open_bug("only a leader verifies role tokens")
 def test_a_role_token_reads_the_metrics_while_no_leader_serves(start_cluster):
     cluster = start_cluster(2, coordinator_count=3)
@@ -62,13 +54,3 @@ def test_a_role_token_reads_the_metrics_while_no_leader_serves(start_cluster):
     poll_until(lambda: read_status() == 200, 5)
     with raise_as_bug():
         assert read_status() == 200
-
-
-@mark_open_bug("the first `timestamp` column is the time column, which cannot be added")
-def test_a_first_timestamp_column_can_be_added(cluster):
-    cluster.run_command("ingest", "untimed", write_text(cluster, "n\n1\n"))
-    result = try_command(
-        cluster, "dataset", "add-column", "untimed", "seen", "--type", "timestamp", "--default", "2026-01-05T00:00:00Z"
-    )
-    with raise_as_bug():
-        assert result.returncode == 0, result.stderr

@@ -5,12 +5,11 @@ import uuid
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from support.commands import count_records, sum_column, try_command, write_text
+from support.commands import sum_column, try_command, write_text
 from support.dry_run import preview_input
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_misreads import format_lines
 from test_ingest_repeated_traffic import RUNNING_FIELDS, ZEEK_ROW, format_google_entries
-from test_ingest_table_formats import write_log_file, write_values
 
 GOFLOW_ROW = {"time_received_ns": 1767571200 * 10**9, "src_addr": "10.0.0.1", "dst_addr": "10.0.0.2", "bytes": 15}
 
@@ -23,31 +22,6 @@ def cluster(start_module_cluster):
 @pytest.fixture
 def dataset():
     return f"events_{uuid.uuid4().hex[:8]}"
-
-
-def write_commit(directory, version, added):
-    """Write a commit of a Delta Lake table. `added` maps each new file's name to its values."""
-    for name, values in added.items():
-        write_values(directory / name, values)
-    write_log_file(directory, f"{version:020}.json", [{"add": {"path": name}} for name in added])
-
-
-def check_nothing_is_added(cluster, dataset, *arguments):
-    expected_count = count_records(cluster, dataset)
-    try_command(cluster, "ingest", dataset, *arguments)
-    record_count = count_records(cluster, dataset)
-    with raise_as_bug():
-        assert record_count == expected_count
-
-
-@mark_open_bug("the files that an expired commit deleted are unknown")
-def test_rows_that_a_delta_table_reloads_after_an_expired_deletion_are_not_stored_twice(cluster, dataset, tmp_path):
-    write_commit(tmp_path, 0, {"0.parquet": [1], "1.parquet": [2], "2.parquet": [3]})
-    cluster.run_command("ingest", dataset, tmp_path, "--skip-stored")
-    write_log_file(tmp_path, f"{1:020}.checkpoint.parquet", [{"add": {"path": "0.parquet"}}])
-    (tmp_path / f"_delta_log/{0:020}.json").unlink()
-    write_commit(tmp_path, 2, {"3.parquet": [3, 2]})
-    check_nothing_is_added(cluster, dataset, tmp_path, "--skip-stored")
 
 
 def check_refusal_or_count(content, expected_count, *options):

@@ -5,7 +5,7 @@
 namespace tercet {
 
 std::optional<uint32_t> find_time_word(const Schema& schema) {
-  for (size_t index = 0; index < schema.columns.size(); ++index) {
+  for (size_t index = 0; index < schema.get_original_column_count(); ++index) {
     if (schema.columns[index].type.kind == TypeKind::kTimestamp) return schema.get_first_word(index);
   }
   return std::nullopt;

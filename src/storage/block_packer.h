@@ -16,7 +16,7 @@ struct TimeFilter {
   bool selects_all_rows() const { return watermark == 0 && !is_inverted; }
 };
 
-// Returns the word of the first timestamp column, by which records expire.
+// Returns the word of the first timestamp column, by which records expire. An added column does not count.
 std::optional<uint32_t> find_time_word(const Schema& schema);
 
 inline constexpr WordBounds kEmptyBounds{~Word{0}, 0};

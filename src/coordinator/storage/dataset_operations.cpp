@@ -244,12 +244,9 @@ Json DatasetOperations::add_column(const OperationScope& scope, const AddColumn&
   }
   schema.columns.push_back(column);
   parse_schema(format_schema(schema));
-  // The catalog and the member lists have the bounds of the first timestamp column.
-  check_input(
-      find_time_word(schema) == find_time_word(dataset.schema),
-      "dataset \"{}\" has no timestamp column, and cannot gain its first; add \"{}\" as i64, or ingest an export "
-      "into a new dataset with --set",
-      scope.dataset, column.name);
+  // Release 0.4.0 would take the column for the time column, whose bounds the earlier segments lack.
+  if (column.type.kind == TypeKind::kTimestamp && !find_time_word(dataset.schema))
+    check_feature_enabled("a dataset's first timestamp column", 7);
   check_input(
       is_link_log(schema) == is_link_log(dataset.schema) || dataset.get_watermark() == 0,
       "column \"{}\" would make dataset \"{}\" a link log, but its expired records were not folded; use another name",
@@ -276,8 +273,8 @@ Json DatasetOperations::replace_ingest(const OperationScope& scope, uint64_t seq
 
 Json DatasetOperations::expire_records(const OperationScope& scope, const ExpiryRequest& request) {
   const Dataset& dataset = get_dataset(scope);
-  check_input(find_time_word(dataset.schema).has_value(), "dataset \"{}\" has no timestamp column to expire by",
-              scope.dataset);
+  check_input(find_time_word(dataset.schema).has_value(),
+              "dataset \"{}\" was created without a timestamp column to expire by", scope.dataset);
   if (request.watermark <= dataset.get_watermark()) return describe_no_change();
   check_expiry(scope.dataset, dataset, request);
   const DeletionRule rule{.sequences = kAllSequences, .watermark = request.watermark};

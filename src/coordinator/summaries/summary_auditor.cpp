@@ -45,8 +45,7 @@ std::optional<BatchRequest> build_audit(BatchService& batches, const SummarySet&
   const WordBounds times = get_time_bounds({set.extent.front().days.first, set.extent.back().days.last});
   const auto restrict_times = [&](const std::string& where) {
     const auto column = std::ranges::find(schema.columns, ColumnType{TypeKind::kTimestamp}, &Column::type);
-    return column == schema.columns.end() ? where
-                                          : restrict_filter(where, column - schema.columns.begin(), {&times, 1});
+    return find_time_word(schema) ? restrict_filter(where, column - schema.columns.begin(), {&times, 1}) : where;
   };
   const std::string where = kept_job["where"].is_null() ? "" : boost::trim_copy(kept_job["where"].get<std::string>());
   kept_job["where"] = restrict_times(where);
