@@ -6,13 +6,21 @@ import pytest
 from support.commands import read_log, try_job, try_jobs
 from support.daily_log import DailyLog
 from support.disks import mount_small_disks
+from support.failpoint_gate import FailpointGate
+from test_retry_charges import hold_next_round
 
 RECORD_COUNT = 1_000_000
+FULL_SHUFFLE_JOBS = [
+    {"kind": "components", "columns": ["flow", "bytes"]},
+    {"kind": "heavy_hitters", "key": ["flow"], "phi": 0.01, "rounds": 1},
+    {"kind": "distinct", "key": ["flow"], "rounds": 1, "incremental": True},
+    {"kind": "percentiles", "column": "flow", "percentiles": [50], "rounds": 1},
+]
 
 
-def start_with_records(start_cluster, memory):
+def start_with_records(start_cluster, memory, **options):
     """Return a cluster whose disks of 48 MiB are a quarter full."""
-    cluster = start_cluster(3, memory=memory)
+    cluster = start_cluster(3, memory=memory, **options)
     mount_small_disks(cluster, cluster.list_process_ids("worker"), "48m")
     log = DailyLog(cluster, "t")
     for day in range(20):
@@ -58,6 +66,33 @@ def run_unselective_jobs(cluster, job):
     return jobs, try_jobs(cluster, jobs, stall_timeout_seconds=20)
 
 
+@pytest.mark.parametrize("job", FULL_SHUFFLE_JOBS, ids=lambda job: job["kind"])
+def test_filtered_full_shuffles_take_turns(start_cluster, job):
+    cluster = start_with_records(start_cluster, "64MiB")
+    jobs, reports = run_unselective_jobs(cluster, job)
+    assert {report["error"] for report in reports.values()} == {None}
+    for name, report in (try_jobs(cluster, jobs[:1]) | try_jobs(cluster, jobs[-1:])).items():
+        assert report["result"] == reports[name]["result"]
+        assert len(reports[name]["round_details"]) <= reports[name]["rounds"]["planned"]
+
+
+@pytest.mark.parametrize("job", FULL_SHUFFLE_JOBS, ids=lambda job: job["kind"])
+def test_a_new_leader_resumes_jobs_that_take_turns(start_cluster, job):
+    cluster = start_with_records(start_cluster, "64MiB", coordinator_count=3)
+    job = job | {"dataset": "t"}
+    jobs = [job | {"name": f"job{index}", "where": f"bytes != {41 + index}"} for index in range(12)]
+    leader_id = cluster.wait_for_leader()
+    gate = FailpointGate(cluster, "round.after_open")
+    process = cluster.start_batch(jobs)
+    gate.wait_for_thread()  # The estimate of the selected rows.
+    gate = hold_next_round(cluster, hold_next_round(cluster, gate))
+    cluster.kill_process(leader_id)
+    gate.release_thread()
+    reports = cluster.finish_batch(process)["jobs"]
+    for index in (0, -1):
+        assert try_job(cluster, jobs[index])["result"] == reports[index]["result"]
+
+
 def test_filtered_percentiles_take_turns(start_cluster):
     cluster = start_with_records(start_cluster, "64MiB")
     jobs, reports = run_unselective_jobs(
@@ -72,6 +107,7 @@ def test_filtered_percentiles_take_turns(start_cluster):
     "job",
     [
         {"kind": "percentiles", "column": "flow", "percentiles": [50], "rounds": 2},
+        {"kind": "percentiles", "column": "flow", "percentiles": [50], "rounds": 1},
         {"kind": "distinct", "key": ["flow"]},
         {"kind": "f2", "key": ["flow"]},
         {"kind": "heavy_hitters", "key": ["flow"], "phi": 0.01, "rounds": 1},
@@ -105,6 +141,21 @@ def test_a_large_batch_keeps_the_summaries_of_another_dataset(start_cluster):
     assert "No space left" not in read_log(cluster)
 
 
+def test_the_summaries_of_several_plans_fit_the_disks(start_cluster):
+    cluster = start_with_records(start_cluster, "64MiB")
+    jobs = [job | {"priority": index % 8} for index, job in enumerate(build_jobs("distinct", 60))]
+    assert run_beside_other_summaries(cluster, jobs)
+    assert "No space left" not in read_log(cluster)
+
+
+def test_the_summaries_of_concurrent_batches_fit_the_disks(start_cluster):
+    cluster = start_with_records(start_cluster, "64MiB")
+    jobs = [job | {"incremental": True} for job in build_jobs("distinct", 60)]
+    for process in [cluster.start_batch(jobs[index::6]) for index in range(6)]:
+        cluster.finish_batch(process)
+    assert "No space left" not in read_log(cluster)
+
+
 def run_many_percentiles(cluster, round_budget):
     """Run 40 jobs whose shuffles together exceed the free space. Return them and their reports."""
     job = {"kind": "percentiles", "dataset": "t", "column": "flow", "percentiles": [50], "rounds": round_budget}
@@ -112,9 +163,10 @@ def run_many_percentiles(cluster, round_budget):
     return jobs, try_jobs(cluster, jobs, stall_timeout_seconds=10)
 
 
-def test_percentiles_that_take_turns_are_not_refused_together(start_cluster):
+@pytest.mark.parametrize("round_budget", [1, 2])
+def test_percentiles_that_take_turns_are_not_refused_together(start_cluster, round_budget):
     cluster = start_with_records(start_cluster, "64MiB")
-    jobs, reports = run_many_percentiles(cluster, 2)
+    jobs, reports = run_many_percentiles(cluster, round_budget)
     assert {report["error"] for report in reports.values()} == {None}
     expected_reports = try_jobs(cluster, [job | {"rounds": 3} for job in jobs])
     for name, report in reports.items():

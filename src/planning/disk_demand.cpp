@@ -22,6 +22,11 @@ double get_shuffle_space_bytes(const ClusterProfile& cluster) {
   return std::max(get_free_disk_bytes(cluster), kMinMemoryShare * cluster.task_memory_bytes * cluster.worker_count);
 }
 
+double get_max_shared_shuffle_bytes(const ClusterProfile& cluster) {
+  constexpr double kMaxDiskShare = 0.22;  // The reducers' spills can take as much again.
+  return kMaxDiskShare * get_shuffle_space_bytes(cluster);
+}
+
 void subtract_free_disk_bytes(ClusterProfile& cluster, double size) {
   cluster.free_disk_bytes -= std::min(cluster.free_disk_bytes, static_cast<uint64_t>(size / cluster.worker_count));
 }

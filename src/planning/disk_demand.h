@@ -14,6 +14,8 @@ struct DiskDemand {
 double get_free_disk_bytes(const ClusterProfile& cluster);
 // Returns that, or a size whose shuffles stay in memory if it is more.
 double get_shuffle_space_bytes(const ClusterProfile& cluster);
+// Returns the size above which the shuffles of a plan's jobs run one group after another.
+double get_max_shared_shuffle_bytes(const ClusterProfile& cluster);
 void subtract_free_disk_bytes(ClusterProfile& cluster, double size);
 
 // Returns what an output of `output_bytes` occupies when its job succeeds.

@@ -116,7 +116,8 @@ struct RoundSpec {
   // Declares that among the partitions {job, index + i} of the inputs, task i reads only its own. A repeated scan then
   // omits the partitions of delivered parts.
   std::optional<Partition> first_partition;
-  // Adds a window to its jobs' latest round, such as one that computes it again because a summary was lost.
+  // Adds a window to its jobs' latest round, such as one that computes it again because a summary was lost, or one that
+  // follows an estimate of its size.
   bool is_repetition = false;
   // The planner could not foresee this round, so it raises the planned rounds of its jobs, whose budgets have room.
   bool extends_plan = false;

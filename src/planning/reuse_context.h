@@ -36,6 +36,16 @@ class ReuseContext {
   virtual std::vector<std::shared_ptr<const SummarySet>> list_summary_sets() const = 0;
   // Only for a decision.
   virtual std::map<WorkerId, SummaryHost> list_summary_hosts() const = 0;
+  // Only for a decision. Returns the size of one copy of the summaries that all plans have written since this plan's
+  // batch started.
+  virtual uint64_t get_written_bytes() const = 0;
+  virtual void add_written_bytes(uint64_t size) = 0;
+  // Books `size` bytes of a round's input until the result is destroyed. The booked rounds of all plans stay within
+  // `max_size`, except for a single one and for small ones. The result is null if the round must wait, which only
+  // decides its timing.
+  virtual std::shared_ptr<const void> try_book_round(double size, double max_size) = 0;
+  // Waits for try_book_round, or returns null once the plan's jobs have ended. The plan must hold no other booking.
+  virtual std::shared_ptr<const void> book_round(double size, double max_size) = 0;
   // Idempotent. Fills in the dataset's name and the times.
   virtual void update_summaries(SummaryUpdate update) = 0;
 };

@@ -220,6 +220,8 @@ uint64_t SummaryPlanner::record_scan(const SummaryDemand& demand, const RecordEx
 std::set<uint32_t> SummaryPlanner::finish_round(const SummaryRound& round, std::span<const SummaryReport> reports) {
   SummaryReport report = merge_reports(reports);
   const SummaryDecision& decision = round.decision_;
+  for (const WrittenSummary& written : report.written_summaries | std::views::values)
+    reuse_.add_written_bytes(written.size);
   SummaryUpdate update{.lost_ids = report.lost_ids};
   for (uint32_t index = 0; index < decision.slices.size(); ++index) {
     SummarySet& set =

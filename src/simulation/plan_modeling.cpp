@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/message.h"
-#include "jobs/sort/row_count.h"
+#include "jobs/row_count.h"
 #include "jobs/sort/tasks.h"
 #include "planning/hardware_cost.h"
 #include "sort/external_sorter.h"

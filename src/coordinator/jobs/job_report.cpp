@@ -32,6 +32,7 @@ Json describe_round(const BudgetRound& round, JobIndex job, int64_t submit_unix_
   size_t reported_count = 0;
   uint64_t provisional_bytes = 0;
   for (const RoundStage& stage : round.stages) {
+    if (!stage.has_job(job)) continue;
     const StageMeasurement& measurement = stage.get_meter().get_measurement();
     task_count += stage.get_status().task_count;
     reported_count += stage.get_status().reported_count;

@@ -25,8 +25,9 @@ void JobEntry::set_report(Json final_report) {
 
 void JobEntry::poll_shuffles(Scheduler& scheduler) {
   for (const auto& round : rounds) {
-    if (!round->stages.front().get_meter().charges_retries(spec.index)) continue;
-    for (RoundStage& stage : round->stages) stage.poll_usage(scheduler);
+    for (RoundStage& stage : round->stages) {
+      if (stage.has_job(spec.index) && stage.get_meter().charges_retries(spec.index)) stage.poll_usage(scheduler);
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/plan_run.h"
 #include "coordinator/storage_service.h"
+#include "coordinator/summaries/summary_index.h"
 
 namespace tercet {
 namespace {
@@ -35,6 +36,7 @@ PlanQueue::~PlanQueue() = default;
 
 void PlanQueue::add_plan(QueuedPlan plan) {
   if (!space_) {
+    initial_summary_bytes_ = services_.summaries.get_written_bytes();
     space_ = std::make_unique<BatchSpaceAccount>(services_.storage.get_disk_space(), table_->get_cluster_profile(0),
                                                  table_->get_submission().submit_unix_ms);
   }
@@ -111,7 +113,7 @@ bool PlanQueue::try_start_plan(QueuedPlan& queued, Reservation memory) {
     thread_failure_time_.reset();
     plan.scratch = std::move(queued.scratch);
     plan.run = std::make_unique<PlanRun>(services_, table_, std::move(queued.plan), queued.index, queued.revision,
-                                         std::move(queued.snapshot), queued.is_resumed);
+                                         std::move(queued.snapshot), queued.is_resumed, initial_summary_bytes_);
     plan.run->set_disk_space_handler(std::bind_front(&PlanQueue::reserve_disk_space, this));
     evaluate_failpoint("plan.before_start");
     should_run.set_value(true);

@@ -50,6 +50,7 @@ class PlanQueue {
 
   LeaderServices services_;
   std::shared_ptr<JobTable> table_;
+  uint64_t initial_summary_bytes_ = 0;        // SummaryIndex::get_written_bytes at the first plan.
   std::unique_ptr<BatchSpaceAccount> space_;  // From the first plan until join_plans.
   std::deque<QueuedPlan> queued_plans_;
   std::list<RunningPlan> running_plans_;

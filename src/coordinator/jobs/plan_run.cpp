@@ -51,7 +51,8 @@ std::string get_plan_name(uint32_t plan_index, uint32_t revision) {
 }  // namespace
 
 PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
-                 uint32_t revision, std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed)
+                 uint32_t revision, std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed,
+                 uint64_t initial_summary_bytes)
     : table_(std::move(table)),
       submission_(table_->get_submission()),
       services_(services),
@@ -79,9 +80,12 @@ PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table
       sort_reuse_ = std::move(entry.mapped());
   }
   if (first_job.is_incremental) {
-    reuse_context_ = std::make_unique<PlanReuseContext>(services.summaries, submission_.id,
-                                                        submission_.instance_id + id_, manifest, first_job.dataset,
-                                                        snapshot, std::bind_front(&PlanRun::record_decision, this));
+    const auto wait_while_active = [this](const std::function<bool()>& is_done) {
+      wait_until([&] { return have_all_jobs_ended() || is_done(); });
+    };
+    reuse_context_ = std::make_unique<PlanReuseContext>(
+        services.summaries, submission_.id, submission_.instance_id + id_, manifest, first_job.dataset, snapshot,
+        initial_summary_bytes, std::bind_front(&PlanRun::record_decision, this), wait_while_active);
   }
   bool is_interactive = dataset_.stored_bytes <= kMaxInteractiveBytesPerWorker * cluster_.worker_count;
   if (const auto lock = table_->lock_jobs(); const JobEntry* job = find_job(first_job.index))

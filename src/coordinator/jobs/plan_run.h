@@ -13,7 +13,8 @@ class PlanRun final : public PlanContext {
  public:
   // Adds the plan to the scheduler.
   PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
-          uint32_t revision, std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed);
+          uint32_t revision, std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed,
+          uint64_t initial_summary_bytes);
   const std::string& get_id() const { return id_; }
   // Implements reserve_disk_space under the table's lock. The flag says that an earlier leader has admitted the job.
   using DiskSpaceHandler = std::function<void(bool, JobEntry&, const DiskDemand&)>;

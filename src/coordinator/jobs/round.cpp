@@ -84,7 +84,9 @@ uint64_t BudgetRound::count_repeated_shuffles(JobIndex job, uint64_t JobMeasurem
   uint64_t measured_window_count = 0;
   uint64_t ended_window_count = 0;
   const size_t probe_count = count_probe_windows(job);
+  uint64_t job_window_count = window_count - probe_count;
   for (const RoundStage& stage : stages | std::views::drop(probe_count)) {
+    if (!stage.has_job(job)) --job_window_count;
     const auto& jobs = stage.get_meter().get_measurement().jobs;
     if (!jobs.contains(job)) continue;
     retry_bytes += jobs.at(job).*repeated_bytes;
@@ -94,9 +96,9 @@ uint64_t BudgetRound::count_repeated_shuffles(JobIndex job, uint64_t JobMeasurem
     ended_window_count += stage.get_meter().get_measurement().end_unix_ms != 0 ? 1 : 0;
   }
   // The inputs' size is only an estimate, since tasks need not read all of it.
-  if (ended_window_count == window_count - probe_count && received_bytes > 0) return retry_bytes / received_bytes;
+  if (ended_window_count == job_window_count && received_bytes > 0) return retry_bytes / received_bytes;
   // A window whose input does not exist yet is taken to be as large as the others.
-  return input_bytes == 0 ? 0 : retry_bytes * measured_window_count / (input_bytes * (window_count - probe_count));
+  return input_bytes == 0 ? 0 : retry_bytes * measured_window_count / (input_bytes * job_window_count);
 }
 
 uint64_t count_repeated_shuffles(std::span<const std::shared_ptr<BudgetRound>> rounds, JobIndex job,

@@ -16,6 +16,7 @@ class RoundStage {
 
   StageId get_id() const { return id_; }
   const std::vector<JobIndex>& get_jobs() const { return jobs_; }
+  bool has_job(JobIndex job) const { return std::ranges::binary_search(jobs_, job); }
   const StageStatus& get_status() const { return status_; }
   const StageMeter& get_meter() const { return meter_; }
 
@@ -34,7 +35,7 @@ class RoundStage {
  private:
   std::string plan_id_;
   StageId id_;
-  std::vector<JobIndex> jobs_;
+  std::vector<JobIndex> jobs_;  // Ascending.
   std::vector<StageId> inputs_;
   StageMeter meter_;
   StageStatus status_;

@@ -6,7 +6,8 @@ namespace tercet {
 
 PlanReuseContext::PlanReuseContext(SummaryIndex& index, std::string batch_id, const std::string& plan_id,
                                    const Manifest& manifest, std::string dataset,
-                                   std::shared_ptr<const DatasetSnapshot> snapshot, DecisionRecorder record_decision)
+                                   std::shared_ptr<const DatasetSnapshot> snapshot, uint64_t initial_written_bytes,
+                                   DecisionRecorder record_decision, Waiter wait_until)
     : index_(index),
       batch_id_(std::move(batch_id)),
       writer_id_(hash_bytes(view_bytes(plan_id), mix_bits(snapshot->history.dataset_id) + snapshot->sequence +
@@ -15,7 +16,9 @@ PlanReuseContext::PlanReuseContext(SummaryIndex& index, std::string batch_id, co
       manifest_(manifest),
       dataset_(std::move(dataset)),
       snapshot_(std::move(snapshot)),
-      record_decision_(std::move(record_decision)) {}
+      initial_written_bytes_(initial_written_bytes),
+      record_decision_(std::move(record_decision)),
+      wait_until_(std::move(wait_until)) {}
 
 const std::vector<Word>& PlanReuseContext::get_count_boundaries() {
   if (count_boundaries_) return *count_boundaries_;
@@ -38,6 +41,12 @@ std::vector<std::shared_ptr<const SummarySet>> PlanReuseContext::list_summary_se
   auto sets = index_.list_sets();
   std::erase_if(sets, [&](const auto& set) { return set->dataset_id != snapshot_->history.dataset_id; });
   return sets;
+}
+
+std::shared_ptr<const void> PlanReuseContext::book_round(double size, double max_size) {
+  std::shared_ptr<const void> booking;
+  wait_until_([&] { return (booking = try_book_round(size, max_size)) != nullptr; });
+  return booking;
 }
 
 void PlanReuseContext::update_summaries(SummaryUpdate update) {

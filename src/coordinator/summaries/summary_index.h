@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <set>
 
@@ -23,6 +24,10 @@ class SummaryIndex {
 
   // Keeps all files of `writer_id` while the result exists.
   std::shared_ptr<const void> hold_writer(uint64_t writer_id);
+  // See ReuseContext. The sum starts with this leader.
+  std::shared_ptr<const void> try_book_round(double size, double max_size);
+  uint64_t get_written_bytes() const { return written_bytes_; }
+  void add_written_bytes(uint64_t size) { written_bytes_ += size; }
   std::vector<SetPointer> list_sets() const;
   std::map<WorkerId, SummaryHost> list_hosts() const;
 
@@ -50,6 +55,8 @@ class SummaryIndex {
   mutable std::mutex mutex_;
   std::map<SummaryId, SetPointer> sets_;
   std::map<uint64_t, std::weak_ptr<const void>> writer_holds_;
+  std::vector<std::weak_ptr<const double>> round_sizes_;
+  std::atomic<uint64_t> written_bytes_ = 0;
 };
 
 }  // namespace tercet

@@ -5,6 +5,8 @@
 #include "base/message.h"
 #include "graph/range_contraction.h"
 #include "jobs/components/task_support.h"
+#include "jobs/row_count.h"
+#include "planning/disk_demand.h"
 #include "sort/external_sorter.h"
 
 namespace tercet {
@@ -42,8 +44,13 @@ std::string_view describe_failure(SketchFailure failure) {
 
 class ComponentsExecution {
  public:
-  ComponentsExecution(const ComponentsPlan& plan, PlanContext& context)
-      : plan_(plan), profile_(plan.profile), context_(context), width_(profile_.graph.get_width()) {}
+  // With `has_open_round`, the netting is a further window of the jobs' latest round.
+  ComponentsExecution(const ComponentsPlan& plan, PlanContext& context, bool has_open_round = false)
+      : plan_(plan),
+        profile_(plan.profile),
+        context_(context),
+        width_(profile_.graph.get_width()),
+        has_open_round_(has_open_round) {}
 
   void run_rounds() {
     ComponentsMethod method = plan_.method;
@@ -64,6 +71,10 @@ class ComponentsExecution {
     if (method == kTwoLevelForests && !merge_blocks()) return;
     while (!graphs_.empty() && merge_graphs()) {
     }
+  }
+
+  void release_stages() const {
+    for (const StageId stage : stages_) context_.release_stage(stage);
   }
 
  private:
@@ -155,7 +166,7 @@ class ComponentsExecution {
   // Runs a round on the previous stage's output and finishes the jobs that it completes. Returns false if all have
   // ended.
   bool run_round(Round round) {
-    RoundSpec spec{.name = round.name, .inputs = {input_}};
+    RoundSpec spec{.name = round.name, .inputs = {input_}, .is_repetition = std::exchange(has_open_round_, false)};
     for (const StageId stage : round.parameters.column_inputs) {
       if (stage != spec.inputs.back()) spec.inputs.push_back(stage);
     }
@@ -193,7 +204,7 @@ class ComponentsExecution {
     const StageId stage = context_.start_round(std::move(spec));
     // No input is released before the plan ends. Recomputing one worker's lost output would otherwise repeat every
     // earlier round in full, which exceeds the round budget.
-    input_ = stage;
+    input_ = stages_.emplace_back(stage);
     ++used_round_count_;
     if (profile_.graph.has_membership && first_step.eliminates_devices) member_inputs_.push_back(stage);
     const std::optional<std::vector<Bytes>> reports = context_.wait_for_round(stage);
@@ -303,6 +314,7 @@ class ComponentsExecution {
     const uint64_t thread_bytes =
         get_link_scan_memory_bytes(profile_.schema, plan_.filters) + scan.cache_bytes + scan.buffer_bytes;
     input_ = context_.define_scan({"components.scan", encode_message(scan), thread_bytes * thread_count, thread_count});
+    stages_.push_back(input_);
   }
 
   bool net_links(ComponentsMethod method) {
@@ -397,6 +409,8 @@ class ComponentsExecution {
   const GraphProfile& profile_;
   PlanContext& context_;
   size_t width_;
+  bool has_open_round_;
+  std::vector<StageId> stages_;            // The link scan and the rounds.
   std::map<JobIndex, GraphState> graphs_;  // Of the unfinished jobs.
   StageId input_ = 0;
   std::vector<StageId> member_inputs_;
@@ -406,7 +420,30 @@ class ComponentsExecution {
 }  // namespace
 
 void run_components_plan(const ComponentsPlan& plan, PlanContext& context) {
-  ComponentsExecution(plan, context).run_rounds();
+  const GraphProfile& profile = plan.profile;
+  const double max_row_count = get_max_shared_shuffle_bytes(profile.cluster) / profile.get_link_bytes();
+  // The jobs share the shuffle of their links, but each writes its own forests.
+  const double forest_row_count = std::min(profile.link_count, profile.choose_group_count() * profile.device_count);
+  if (plan.jobs.size() == 1 || plan.jobs.size() * forest_row_count <= max_row_count)
+    return ComponentsExecution(plan, context).run_rounds();
+
+  const std::map<JobIndex, std::string> filters(std::from_range, std::views::zip(plan.jobs, plan.filters));
+  const auto row_counts =
+      estimate_selected_rows(context, {.name = "net", .jobs = plan.jobs}, filters, profile.schema, profile.cluster);
+  for (auto entry = row_counts.begin(); entry != row_counts.end();) {
+    ComponentsPlan group = plan;
+    group.jobs.clear();
+    group.filters.clear();
+    for (double group_row_count = 0; entry != row_counts.end(); ++entry) {
+      group_row_count += std::min<double>(entry->second, forest_row_count);
+      if (group_row_count > max_row_count && !group.jobs.empty()) break;
+      group.jobs.push_back(entry->first);
+      group.filters.push_back(filters.at(entry->first));
+    }
+    ComponentsExecution execution(group, context, /*has_open_round=*/true);
+    execution.run_rounds();
+    execution.release_stages();
+  }
 }
 
 }  // namespace tercet

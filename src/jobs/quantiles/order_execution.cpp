@@ -7,6 +7,7 @@
 #include "base/message.h"
 #include "base/units.h"
 #include "jobs/quantiles/percentile_selector.h"
+#include "jobs/row_count.h"
 #include "planning/disk_demand.h"
 #include "record/value.h"
 #include "sort/external_sorter.h"
@@ -24,6 +25,7 @@ OrderExecution::OrderExecution(const OrderPlan& plan, PlanContext& context)
 void OrderExecution::run_rounds() {
   if (plan_.has_divided_job) return run_divided_job();
   choose_layouts(plan_.series | std::views::transform(&PlannedSeries::is_sampled) | std::ranges::to<std::vector>());
+  estimate_gathered_shares();
   const std::vector<size_t> group_sizes = divide_series();
   if (group_sizes.size() == 1) {
     scan_records();
@@ -34,20 +36,42 @@ void OrderExecution::run_rounds() {
     group_plan.series.assign_range(std::span(plan_.series).subspan(first_index, size));
     OrderExecution group(group_plan, context_);
     group.states_.assign_range(std::span(states_).subspan(first_index, size));
+    group.has_open_round_ = has_open_round_;
     if (const std::optional<StageId> scan = group.scan_records()) context_.release_stage(*scan);
     first_index += size;
   }
 }
 
+double OrderExecution::get_spooled_bytes(size_t series_index) const {
+  const PlannedSeries& series = plan_.series[series_index];
+  const SeriesState& state = states_[series_index];
+  const bool is_spooled = (series.is_sampled() || series.method == kGather) && !state.layout.is_spooled.empty();
+  return is_spooled ? state.spooled_share * plan_.record_count * series.get_row_bytes() : 0;
+}
+
+void OrderExecution::estimate_gathered_shares() {
+  if (divide_series().size() == 1) return;
+  RoundSpec round{.name = "histogram"};
+  std::map<JobIndex, std::string> filters;
+  for (const PlannedSeries& series : plan_.series) {
+    round.jobs.append_range(series.jobs | std::views::transform(&OrderJob::index));
+    if (series.method == kGather) filters[series.jobs[0].index] = series.where;
+  }
+  if (filters.empty()) return;
+  const auto row_counts = estimate_selected_rows(context_, std::move(round), filters, plan_.schema, plan_.cluster);
+  has_open_round_ = true;
+  for (const auto& [series, state] : std::views::zip(plan_.series, states_)) {
+    if (const auto entry = row_counts.find(series.jobs[0].index); entry != row_counts.end())
+      state.spooled_share = static_cast<double>(entry->second) / plan_.record_count;
+  }
+}
+
 std::vector<size_t> OrderExecution::divide_series() const {
-  // Of the free disk space, for the spooled values. The reducers' spills can take as much again.
-  constexpr double kMaxSpooledDiskShare = 0.22;
-  const double max_bytes = kMaxSpooledDiskShare * get_shuffle_space_bytes(plan_.cluster);
+  const double max_bytes = get_max_shared_shuffle_bytes(plan_.cluster);
   std::vector<size_t> group_sizes = {0};
   double group_bytes = 0;
-  for (const auto& [series, state] : std::views::zip(plan_.series, states_)) {
-    const bool is_spooled = series.is_sampled() && !state.layout.is_spooled.empty();
-    const double size = is_spooled ? state.spooled_share * plan_.record_count * series.get_row_bytes() : 0;
+  for (size_t index = 0; index < states_.size(); ++index) {
+    const double size = get_spooled_bytes(index);
     if (size > 0 && group_bytes > 0 && group_bytes + size > max_bytes) {
       group_sizes.push_back(0);
       group_bytes = 0;
@@ -185,7 +209,8 @@ std::optional<std::vector<Bytes>> OrderExecution::run_round(std::string name, co
   }
   RoundSpec round{.name = std::move(name),
                   .jobs = {work.jobs.begin(), work.jobs.end()},
-                  .full_shuffle_jobs = {work.full_shuffle_jobs.begin(), work.full_shuffle_jobs.end()}};
+                  .full_shuffle_jobs = {work.full_shuffle_jobs.begin(), work.full_shuffle_jobs.end()},
+                  .is_repetition = std::exchange(has_open_round_, false)};
   for (const auto& [run, row_count] : work.runs) {
     if (!std::ranges::contains(round.inputs, run.stage)) round.inputs.push_back(run.stage);
   }

@@ -30,6 +30,9 @@ class OrderExecution {
   };
 
   void run_divided_job();
+  // Samples the filters of kGather series if their values might not fit the disks together. That opens the next round.
+  void estimate_gathered_shares();
+  double get_spooled_bytes(size_t series_index) const;
   // Returns the sizes of groups of consecutive series whose spooled values, by the sample, fit the disks together.
   std::vector<size_t> divide_series() const;
   // Runs the rounds after the sample. Returns their first scan, or nullopt if no series is scanned.
@@ -65,6 +68,7 @@ class OrderExecution {
   PlanContext& context_;
   size_t word_count_;
   std::vector<SeriesState> states_;
+  bool has_open_round_ = false;  // Whether the next stage is a further window of the jobs' latest round.
 };
 
 }  // namespace tercet

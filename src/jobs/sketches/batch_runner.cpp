@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/message.h"
+#include "jobs/row_count.h"
 #include "jobs/sketches/round_builder.h"
 #include "jobs/sketches/step_summaries.h"
 #include "planning/disk_demand.h"
@@ -13,10 +14,8 @@ namespace {
 
 // The workers keep a round's reports, outside every task's budget, until the plan releases the round.
 constexpr size_t kMaxOpenRoundCount = 2;
-// The share of the free disk space for the open rounds' input. Their spills can take as much again, and their
-// summaries three times as much.
-constexpr double kMaxShuffleDiskShare = 0.22;
-constexpr double kMaxIncrementalDiskShare = 0.11;
+// The summaries of a round can take three times the space of its input.
+constexpr double kIncrementalShuffleDivisor = 2;
 
 class BatchRunner {
  public:
@@ -48,6 +47,7 @@ class BatchRunner {
     bool is_first_step = true;
     bool nets_all_keys = false;  // In the current step.
     std::optional<bool> has_negative_keys;
+    std::optional<uint64_t> selected_row_count;  // An estimate, for a first step that is a filtered full shuffle.
   };
 
   struct OpenRound {
@@ -57,6 +57,7 @@ class BatchRunner {
     // Only for incremental jobs. The steps are as before their division into slices.
     std::vector<Step> steps;
     std::unique_ptr<SummaryRound> summaries;
+    std::shared_ptr<const void> booking;
   };
 
   void run_steps(std::vector<Step> steps, bool is_repetition) {
@@ -66,14 +67,43 @@ class BatchRunner {
     while (!open_rounds_.empty()) finish_oldest_round();
   }
 
-  // Omits the full shuffles of filtered jobs whose selected records no round has counted, since those may be few.
+  double estimate_step_bytes(const Step& step) const {
+    const JobState& job = jobs_.at(step.query->job.index);
+    if (!job.is_first_step || !job.selected_row_count) return step.expected_bytes;
+    const auto& netting = std::get<NettingSpec>(step.aggregations[0].second.table);
+    const NettingLoad load{static_cast<double>(*job.selected_row_count), step.load.key_count};
+    return std::min(step.expected_bytes, estimate_netting_bytes(*step.query, resources_, netting, load));
+  }
+
   double sum_expected_bytes(std::span<const Step> steps) const {
     double size = 0;
-    for (const Step& step : steps) {
-      const JobSpec& job = step.query->job;
-      if (!step.is_full_shuffle || !job.has_filter() || !jobs_.at(job.index).is_first_step) size += step.expected_bytes;
-    }
+    for (const Step& step : steps) size += estimate_step_bytes(step);
     return size;
+  }
+
+  double estimate_summary_bytes(std::span<const Step> steps) const {
+    double size = 0;
+    for (const Step& step : steps) size += std::min(estimate_step_bytes(step), step.merged_bytes * step.slices.size());
+    return size;
+  }
+
+  // A first step assumes that its filter selects every record. Estimates those of full shuffles, and returns whether
+  // there were any. The round of `steps` is then open.
+  bool try_estimate_selected_rows(std::span<const Step> steps, bool is_repetition) {
+    RoundSpec round{.name = get_round_name(steps), .is_repetition = is_repetition};
+    std::map<JobIndex, std::string> filters;
+    for (const Step& step : steps) {
+      const JobSpec& spec = step.query->job;
+      round.jobs.push_back(spec.index);
+      if (const JobState& job = jobs_.at(spec.index);
+          step.is_full_shuffle && spec.has_filter() && job.is_first_step && !job.selected_row_count)
+        filters[spec.index] = spec.where;
+    }
+    if (filters.empty()) return false;
+    auto row_counts =
+        estimate_selected_rows(context_, std::move(round), filters, resources_.schema, resources_.cluster);
+    for (const JobIndex index : filters | std::views::keys) jobs_.at(index).selected_row_count = row_counts[index];
+    return true;
   }
 
   double sum_open_round_bytes() const {
@@ -91,9 +121,10 @@ class BatchRunner {
       round.summaries = std::make_unique<SummaryRound>(summaries_->plan_round(sliced_steps));
     }
     const double max_bytes =
-        (summaries_ ? kMaxIncrementalDiskShare : kMaxShuffleDiskShare) * get_shuffle_space_bytes(resources_.cluster);
+        get_max_shared_shuffle_bytes(resources_.cluster) / (summaries_ ? kIncrementalShuffleDivisor : 1);
     round.expected_bytes = sum_expected_bytes(steps);
     if (round.expected_bytes > max_bytes && steps.size() > 1) {
+      if (try_estimate_selected_rows(steps, is_repetition)) return start_round(whole_steps, true);
       const auto step_count = static_cast<size_t>(static_cast<double>(steps.size()) * max_bytes / round.expected_bytes);
       for (const std::span<const Step> group :
            whole_steps | std::views::chunk(std::clamp<size_t>(step_count, 1, steps.size() - 1)))
@@ -104,6 +135,13 @@ class BatchRunner {
     while (open_rounds_.size() == kMaxOpenRoundCount ||
            (!open_rounds_.empty() && sum_open_round_bytes() + round.expected_bytes > max_bytes))
       finish_oldest_round();
+    if (summaries_) {
+      round.booking = book_round(round.expected_bytes, max_bytes);
+      if (summaries_->try_stop_keeping(estimate_summary_bytes(steps))) {
+        round = {};
+        return start_round(whole_steps, is_repetition);
+      }
+    }
     std::vector<StageId> scan_ids;
     for (PackedScan& scan : scans) {
       const auto demand_indexes =
@@ -117,6 +155,16 @@ class BatchRunner {
     round.task_partitions = std::move(packed.task_partitions);
     open_rounds_.push_back(std::move(round));
     for (const StageId scan : scan_ids) context_.release_stage(scan);
+  }
+
+  // The planner cannot estimate sliced steps, so the plan's scratch reservation does not cover them.
+  std::shared_ptr<const void> book_round(double size, double max_size) {
+    ReuseContext& reuse = context_.get_reuse_context();
+    while (!open_rounds_.empty()) {
+      if (auto booking = reuse.try_book_round(size, max_size)) return booking;
+      finish_oldest_round();
+    }
+    return reuse.book_round(size, max_size);
   }
 
   void finish_oldest_round() {

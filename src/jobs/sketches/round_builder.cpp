@@ -101,14 +101,16 @@ void divide_by_scan_count(std::span<const Step> steps, const Resources& resource
 
 }  // namespace
 
+std::string get_round_name(std::span<const Step> steps) {
+  return boost::join(std::set(std::from_range, std::views::transform(steps, &Step::name)), "+");
+}
+
 PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> scans, std::vector<StageId> scan_ids,
                        const Resources& resources, const SummaryRound* summaries) {
   PackedRound packed;
   RoundSpec& round = packed.round;
-  std::set<std::string> names;
   double table_bytes = 256 * kKiB;
   for (const Step& step : steps) {
-    names.insert(step.name);
     round.jobs.push_back(step.query->job.index);
     if (step.is_full_shuffle) round.full_shuffle_jobs.push_back(round.jobs.back());
     for (const Reduction& reduction : step.reductions) {
@@ -134,7 +136,7 @@ PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> 
       parameters.weighed_buckets[step.reductions.at(0).demand_index] = step.is_bucket_weighed;
     }
   }
-  round.name = boost::join(names, "+");
+  round.name = get_round_name(steps);
   round.inputs = std::move(scan_ids);
   round.stage = {.function = std::string(kReduceFunction),
                  .parameters = encode_message(parameters),

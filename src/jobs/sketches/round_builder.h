@@ -11,6 +11,7 @@ struct PackedRound {
   std::vector<std::vector<Partition>> task_partitions;  // In the order of each task's reports.
 };
 
+std::string get_round_name(std::span<const Step> steps);
 // `scans` are those of `steps`, and have the IDs `scan_ids`. `summaries` is set if the steps have slices.
 PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> scans, std::vector<StageId> scan_ids,
                        const Resources& resources, const SummaryRound* summaries = nullptr);

@@ -14,7 +14,7 @@ constexpr uint16_t kKernelVersion = 2;
 // A few workers hold all summaries of a day, so a step with larger ones keeps none.
 constexpr double kMaxSummaryBytes = kGiB;
 constexpr uint64_t kMaxSampleDivisor = 4;
-// Of the free disk space, for one of the up to three copies of a plan's new summaries. Its later rounds need the rest.
+// Of the free disk space, for one of the up to three copies of all new summaries. Later rounds need the rest.
 constexpr double kMaxWrittenDiskShare = 0.15;
 
 // Hashes what the merged chunks of a step depend on, beyond the job's fields.
@@ -104,12 +104,22 @@ SummaryDemand describe_demand(const Step& step) {
 
 SummaryRound StepSummaries::plan_round(std::span<Step> steps) {
   std::vector demands(std::from_range, std::views::transform(steps, describe_demand));
-  if (static_cast<double>(written_bytes_) > kMaxWrittenDiskShare * get_shuffle_space_bytes(resources_.cluster)) {
+  if (!keeps_summaries_) {
     for (SummaryDemand& demand : demands) demand.unkept_reason = "the disks have no space for its summaries";
   }
   SummaryRound round = planner_.plan_round(std::move(demands));
   for (uint32_t index = 0; index < steps.size(); ++index) slice_step(round, index, steps[index]);
   return round;
+}
+
+bool StepSummaries::try_stop_keeping(double size) {
+  if (!keeps_summaries_) return false;
+  const double max_bytes = kMaxWrittenDiskShare * get_shuffle_space_bytes(resources_.cluster);
+  keeps_summaries_ = decode_message<bool>(reuse_.record_decision([&] {
+    const auto written_bytes = static_cast<double>(reuse_.get_written_bytes());
+    return encode_message(written_bytes == 0 || written_bytes + size <= max_bytes);
+  }));
+  return !keeps_summaries_;
 }
 
 void StepSummaries::slice_step(SummaryRound& round, uint32_t demand_index, Step& step) {
@@ -182,9 +192,6 @@ std::set<uint32_t> StepSummaries::finish_round(const SummaryRound& round, std::s
     for (const auto& [slice_index, sample] :
          std::views::zip(round.get_series(index).slice_indexes, job_reports.at(job)[0].slice_samples))
       pilots_[job][round.get_slice(slice_index)] = sample;
-  }
-  for (const SummaryReport& report : summary_reports) {
-    for (const WrittenSummary& written : report.written_summaries | std::views::values) written_bytes_ += written.size;
   }
   return planner_.finish_round(round, summary_reports);
 }

@@ -11,10 +11,14 @@ inline constexpr size_t kMaxStepSliceBytes = 3 * kKiB;
 
 class StepSummaries {
  public:
-  StepSummaries(PlanContext& context, const Resources& resources) : planner_(context), resources_(resources) {}
+  StepSummaries(PlanContext& context, const Resources& resources)
+      : reuse_(context.get_reuse_context()), planner_(context), resources_(resources) {}
 
   // Chooses the summaries and slices of `steps`, and sizes the steps for those. Step i is demand i of the result.
   SummaryRound plan_round(std::span<Step> steps);
+  // Returns true once, when `size` more bytes would take the new summaries of all plans past their share of the disks.
+  // No further round keeps any.
+  bool try_stop_keeping(double size);
   // `job_reports` are by partition. Returns the indexes of the steps that must be repeated.
   std::set<uint32_t> finish_round(const SummaryRound& round, std::span<const Step> steps,
                                   std::map<JobIndex, std::vector<Report>>& job_reports,
@@ -24,10 +28,11 @@ class StepSummaries {
  private:
   void slice_step(SummaryRound& round, uint32_t demand_index, Step& step);
 
+  ReuseContext& reuse_;
   SummaryPlanner planner_;
   const Resources& resources_;
   std::map<JobIndex, std::map<RecordExtent, SliceSample>> pilots_;
-  uint64_t written_bytes_ = 0;  // Of one copy of the plan's new summaries.
+  bool keeps_summaries_ = true;
 };
 
 }  // namespace tercet::statistics

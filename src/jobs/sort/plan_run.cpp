@@ -8,9 +8,9 @@
 
 #include "base/failpoint.h"
 #include "base/message.h"
+#include "jobs/row_count.h"
 #include "jobs/sort/disk_admission.h"
 #include "jobs/sort/result.h"
-#include "jobs/sort/row_count.h"
 #include "planning/time_estimate.h"
 
 namespace tercet {

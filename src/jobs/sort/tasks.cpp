@@ -1,6 +1,6 @@
 #include "jobs/sort/tasks.h"
 
-#include "jobs/sort/row_count.h"
+#include "jobs/row_count.h"
 #include "record/checksum.h"
 #include "record/codec.h"
 
