@@ -176,6 +176,15 @@ def test_a_batch_waits_past_its_stall_timeout_for_workers_of_its_version(small_c
     cluster.oracle.check_batch(JOBS[1:], cluster.run_json("batch", "wait", batch_id), tmp_path)
 
 
+def test_a_job_aborts_if_the_upgrade_stops(small_cluster):
+    cluster = small_cluster
+    restart_processes(cluster, ["coordinator-0"], NEW)
+    cluster.wait_until_healthy()
+    manifest_path = cluster.write_json({"jobs": JOBS[1:], "stall_timeout_seconds": 1})
+    (report,) = cluster.run_json("run", manifest_path, expected_status=None)["jobs"]
+    assert report["state"] == "aborted" and "an upgrade is in progress" in report["error"], report
+
+
 @pytest.mark.parametrize(
     ("failpoint", "is_streaming", "is_restarted"),
     [

@@ -3,6 +3,7 @@
 import re
 
 import pytest
+from support.cluster import wait_until
 from support.commands import read_log, try_job, try_jobs
 from support.daily_log import DailyLog
 from support.disks import mount_small_disks
@@ -154,6 +155,18 @@ def test_the_summaries_of_concurrent_batches_fit_the_disks(start_cluster):
     for process in [cluster.start_batch(jobs[index::6]) for index in range(6)]:
         cluster.finish_batch(process)
     assert "No space left" not in read_log(cluster)
+
+
+def test_a_batch_gets_the_space_of_the_previous_batchs_shuffle(start_cluster):
+    cluster = start_with_records(start_cluster, "64MiB")
+    job = {"kind": "heavy_hitters", "dataset": "t", "key": ["flow", "time", "host"], "phi": 0.01, "rounds": 1}
+    cluster.run_command("dataset", "compact", "t")
+    manifest_path = cluster.write_json({"jobs": [job | {"name": "job"}]})
+    wait_until(lambda: cluster.run_json("plan", manifest_path, expected_status=None)["jobs"][0]["error"] is None, "the job fits")
+    # The workers report their free space while the shuffle's files exist.
+    cluster.set_failpoint("task.round.before_report", "sleep 1000")
+    for _ in range(3):
+        assert try_job(cluster, job)["error"] is None
 
 
 def run_many_percentiles(cluster, round_budget):

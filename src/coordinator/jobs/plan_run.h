@@ -26,7 +26,8 @@ class PlanRun final : public PlanContext {
   void check_stages();
   // Stores the measurements of full shuffles that have changed, and then grants the input permits that they list.
   void write_checkpoints();
-  void close_ledger() { ledger_.close_ledger(); }
+  // Called at the batch's end, before its clients see that.
+  void close_ledger();
   // Returns for how long check_stages has found a stalled stage.
   double get_stall_seconds() const { return stall_time_ ? convert_to_seconds(Clock::now() - *stall_time_) : 0; }
 
@@ -54,6 +55,8 @@ class PlanRun final : public PlanContext {
   std::optional<std::vector<Bytes>> wait_for_reports(StageId round);
   // See ReuseContext. A decision takes a stage ID, and is stored as that stage's report.
   Bytes record_decision(const std::function<Bytes()>& decide);
+  // Keeps the next batch from being planned for disk space that this batch's scratch files seem to occupy.
+  void announce_scratch_deletion();
   // Starts the first round of incremental sorts, and completes their `reuse`.
   StageId start_counting_round(RoundSpec round);
   StageDefinition define_stage(StageSpec stage) const;

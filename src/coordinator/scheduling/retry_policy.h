@@ -4,6 +4,9 @@
 
 namespace tercet {
 
+// Starts the message of a stage that has exceeded its stall timeout.
+inline constexpr std::string_view kStallMessagePrefix = "no progress for stall_timeout_seconds";
+
 // Decides when a stage may start further attempts after a failure, and when it fails for good.
 class RetryPolicy {
  public:
@@ -23,6 +26,7 @@ class RetryPolicy {
   void delay_retries(TimePoint retry_time) { retry_time_ = std::max(retry_time_, retry_time); }
   void set_failure(const StageFailure& failure);
 
+  double get_stall_timeout_seconds() const { return stall_timeout_seconds_; }
   bool can_start_attempt(TimePoint now) const { return !failure_ && now >= retry_time_; }
   // Returns the free space without which another attempt would only fill a disk again, or 0.
   uint64_t get_min_free_disk_bytes(TimePoint now) const;

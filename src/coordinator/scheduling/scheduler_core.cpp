@@ -7,6 +7,8 @@
 namespace tercet {
 namespace {
 
+// An upgrade has stopped if no worker has changed its release for this many of a stage's stall timeouts.
+constexpr double kUpgradePauseTimeoutCount = 10;
 // Adoption ends when all members are up, when no further one has come up for the first time, or after the second.
 constexpr Duration kAdoptionIdleTimeout = 2s;
 constexpr Duration kMaxAdoptionDuration = 15s;
@@ -31,6 +33,9 @@ SchedulerCore::SchedulerCore(uint64_t epoch, ReplicaDirectory& replicas, const S
 
 void SchedulerCore::apply_event(WorkerEvent event) {
   if (auto* session = std::get_if<SessionStarted>(&event)) {
+    if (const auto known = workers_.get_workers().find(session->description.id);
+        known != workers_.get_workers().end() && known->second.description.release != session->description.release)
+      upgrade_time_ = time_.now;
     workers_.start_session(session->description, session->session_id, time_.now);
     apply_cpu_wait_policy(workers_, session->attempts);
     graph_.reconcile_attempts(session->description.id, std::move(session->attempts));
@@ -94,10 +99,14 @@ std::vector<AddressedCommand> SchedulerCore::run_pass() {
   if (!isolated_ids.empty()) speed_monitor_.discard_partition_evidence();
   graph_.propagate_requirements();
   const std::vector<const Stage*> stages = graph_.list_active_stages();
-  // A stage may need workers of the other release, for as long as the upgrade takes, so its stall timeout does not run.
+  // A stage may need workers of the other release, so its stall timeout does not run while the upgrade advances.
   if (other_release_time_ && time_.now - *other_release_time_ > time_.heartbeat_timeout) other_release_time_.reset();
   if (other_release_time_) {
-    for (const Stage* stage : stages) graph_.clear_blockage(*stage);
+    const double pause_seconds = convert_to_seconds(time_.now - upgrade_time_);
+    for (const Stage* stage : stages) {
+      if (pause_seconds <= kUpgradePauseTimeoutCount * stage->get_retry_policy().get_stall_timeout_seconds())
+        graph_.clear_blockage(*stage);
+    }
   }
   // A short batch can end between two checks of the speeds.
   if (!workers_.get_slow_links().empty()) speed_monitor_.add_costs(stages, 0);
@@ -139,6 +148,13 @@ bool SchedulerCore::has_irreplaceable_attempts(WorkerId worker) const {
 
 StageStatus SchedulerCore::get_stage_status(const Stage& stage) const {
   StageStatus status = stage.get_status();
+  const auto describe_upgrade = [&] {
+    const WorkerDescription& worker = workers_.get_worker(other_release_worker_).description;
+    return format_text("an upgrade is in progress: the leader has version={}, and {} has version={}",
+                       kProgramVersion.release, worker.name, worker.release);
+  };
+  if (other_release_time_ && status.failure && status.failure->message.starts_with(kStallMessagePrefix))
+    status.failure->message += "; " + describe_upgrade();
   if (!stage.is_active()) return status;
   status.last_blockage_cause = stage.get_retry_policy().get_last_cause();
   status.stall_reason = stage.get_retry_policy().get_blockage_cause();
@@ -147,11 +163,8 @@ StageStatus SchedulerCore::get_stage_status(const Stage& stage) const {
       status.stall_reason = input->get_retry_policy().get_blockage_cause();
     }
   }
-  if (other_release_time_ && stage.get_retry_policy().has_been_blocked() && !stage.has_running_attempts()) {
-    const WorkerDescription& worker = workers_.get_worker(other_release_worker_).description;
-    status.stall_reason = format_text("an upgrade is in progress: the leader has version={}, and {} has version={}",
-                                      kProgramVersion.release, worker.name, worker.release);
-  }
+  if (other_release_time_ && stage.get_retry_policy().has_been_blocked() && !stage.has_running_attempts())
+    status.stall_reason = describe_upgrade();
   if (!stage.is_scan()) return status;
   const auto record_count = static_cast<double>(std::max<uint64_t>(stage.get_coverage().record_count, 1));
   for (const ScheduledTask* task : graph_.get_tasks().list_stage_tasks(stage)) {

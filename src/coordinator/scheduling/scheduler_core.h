@@ -52,6 +52,7 @@ class SchedulerCore {
   // The last heartbeat of a worker that gets no tasks because it runs another release.
   WorkerId other_release_worker_ = 0;
   std::optional<TimePoint> other_release_time_;
+  TimePoint upgrade_time_ = start_time_;  // When a worker last changed its release.
 };
 
 }  // namespace tercet

@@ -19,6 +19,8 @@ constexpr uint64_t kSummaryMarginDivisor = 20;
 constexpr uint64_t kRequestedRewriteDivisor = 4;
 // The reports include a new file before its reservation ends, so a rewrite can count twice against the headroom.
 constexpr uint64_t kBackgroundRewriteDivisor = 2;
+// A new batch waits at most this long for the deletion of an ended batch's scratch files, and for its report.
+constexpr Duration kMaxDeletionDelay = 3s;
 
 }  // namespace
 
@@ -184,6 +186,20 @@ void DiskSpaceLedger::set_output_demand(const OutputDemand& demand, Clock::time_
   if (demand_bytes < peak_demand_bytes_ && now - peak_demand_time_ <= kReportDelay) return;
   peak_demand_bytes_ = demand_bytes;
   peak_demand_time_ = now;
+}
+
+void DiskSpaceLedger::expect_free_bytes(double size, Clock::time_point now) {
+  const std::scoped_lock lock(mutex_);
+  expected_free_bytes_ = size;
+  expectation_time_ = now;
+}
+
+bool DiskSpaceLedger::awaits_free_space(Clock::time_point now) const {
+  const std::scoped_lock lock(mutex_);
+  if (now - expectation_time_ >= kMaxDeletionDelay) return false;
+  uint64_t free_bytes = 0;
+  for (const FileSystem& file_system : file_systems_ | std::views::values) free_bytes += file_system.free_bytes;
+  return static_cast<double>(free_bytes) < expected_free_bytes_;
 }
 
 std::optional<PlanningSpace> DiskSpaceLedger::get_planning_space(const OutputDestination& output) const {

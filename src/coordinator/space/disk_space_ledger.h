@@ -108,6 +108,11 @@ class DiskSpaceLedger {
 
   // A lower demand frees space for copies only after kReportDelay.
   void set_output_demand(const OutputDemand& demand, Clock::time_point now);
+  // The workers are deleting a batch's scratch files, after which `size` bytes should be free in all.
+  void expect_free_bytes(double size, Clock::time_point now);
+  // Returns whether the reports may still include such files. That ends after a timeout, since other writes can take
+  // the space.
+  bool awaits_free_space(Clock::time_point now) const;
   // Returns nullopt without any report. A batch whose parts go to the workers' disks does not get
   // the space of the output demand.
   std::optional<PlanningSpace> get_planning_space(const OutputDestination& output) const;
@@ -156,6 +161,8 @@ class DiskSpaceLedger {
   double output_demand_bytes_ = 0;
   double peak_demand_bytes_ = 0;
   Clock::time_point peak_demand_time_;
+  double expected_free_bytes_ = 0;
+  Clock::time_point expectation_time_;
   std::vector<const BatchSpaceAccount*> batch_accounts_;
   std::vector<const ScratchReservation*> scratch_reservations_;  // Oldest first.
 };
