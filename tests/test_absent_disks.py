@@ -290,6 +290,34 @@ def test_a_forced_decommission_removes_the_dead_holders_of_a_lost_segment(start_
     assert not set(holder_ids) & set(cluster.list_process_ids("worker"))
 
 
+def test_a_forced_decommission_waits_for_segments_that_become_unavailable_later(start_cluster):
+    cluster = start_cluster(3)
+    old_ids = cluster.list_process_ids("worker")
+    ingest_rows(cluster, "lost", generate_rows(10, seed=0))
+    cluster.wait_until_healthy()
+    cluster.run_command("cluster", "down")
+    for path in cluster.cluster_directory.glob("data/worker-*/segments/*.segment"):
+        path.unlink()
+    cluster.run_command("cluster", "up")
+    tables = ingest_tables(cluster, 12, row_count=18_000)
+    wait_until(lambda: cluster.get_status()["under_replicated_segment_count"] == 1, "only one segment lacks copies")
+    configure_storage(cluster, repair_bytes_per_second=1000)
+    cluster.run_command("cluster", "up", "--workers", 6)
+    cluster.get_status()
+
+    process = cluster.start_command("cluster", "decommission", *old_ids, "--force")
+    while "segments remain to be moved" not in (line := process.stderr.readline()):
+        assert line, "the drain has ended"
+    cluster.pause_processes(old_ids)
+    configure_storage(cluster, repair_bytes_per_second=0)
+    with pytest.raises(subprocess.TimeoutExpired):
+        process.wait(timeout=20)
+    for worker_id in old_ids:
+        cluster.resume_process(worker_id)
+    assert "this --force covers only 1" in cluster.finish_command(process).stderr
+    assert_dataset_equals(cluster, "t", tables)
+
+
 def test_a_partial_copy_moves_to_a_disk_with_space_for_its_group(start_cluster):
     cluster = start_cluster(2, options=TWO_DISKS)
     tables = ingest_tables(cluster, 12, row_count=18_000)

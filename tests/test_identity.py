@@ -122,3 +122,20 @@ def test_a_disk_of_another_cluster_is_moved_aside(start_cluster, process_id):
     (moved_directory,) = cluster.get_data_directory(process_id).glob("foreign-*")
     foreign_names = {path.name for path in other.get_data_directory(process_id).iterdir()}
     assert {path.name for path in moved_directory.iterdir()} == foreign_names
+
+
+def test_a_first_start_keeps_the_files_of_other_programs(start_cluster):
+    cluster = start_cluster(2)
+    cluster.run_command("cluster", "down")
+    data_directory = cluster.get_data_directory("worker-1")
+    shutil.rmtree(data_directory)
+    names = ["batches", "incoming", "other", "scratch", "summaries", "trash"]
+    for name in names:
+        (data_directory / name).mkdir(parents=True)
+        (data_directory / name / "flows.csv").write_text(name)
+    cluster.run_command("cluster", "up")
+    rows = generate_rows(100, seed=0)
+    ingest_rows(cluster, "events", rows)
+    assert_dataset_equals(cluster, "events", [rows])
+    assert sorted(path.read_text() for path in data_directory.rglob("flows.csv")) == names
+    assert (data_directory / "other/flows.csv").exists()

@@ -128,10 +128,11 @@ Json call_worker_route(ClusterClient& cluster, std::string_view method, const Pr
 }
 
 // Returns false if a failure since the drain has made segments depend on a worker again.
-bool try_remove_members(ClusterClient& cluster, std::span<const ProcessEntry> workers, bool is_forced) {
+bool try_remove_members(ClusterClient& cluster, std::span<const ProcessEntry> workers, const Json& loss_limit) {
   try {
     for (const ProcessEntry& worker : workers)
-      call_worker_route(cluster, "DELETE", worker, "", {{"is_configured", true}, {"force", is_forced}});
+      call_worker_route(cluster, "DELETE", worker, "",
+                        {{"is_configured", true}, {"max_lost_segment_count", loss_limit}});
     return true;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kConflict) throw;
@@ -151,7 +152,16 @@ std::vector<std::string> list_running_workers(ClusterClient& cluster, std::span<
   return ids;
 }
 
-void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers, bool is_forced,
+// Returns how many segments have no copy that is up, once the leader has noticed the workers that are down now.
+uint64_t count_unavailable_segments(ClusterClient& cluster, const ProcessEntry& draining_worker,
+                                    const ProgressCallback& show_progress) {
+  wait_for_heartbeats(cluster.get_layout(), kStepTimeout, show_progress);
+  return call_worker_route(cluster, "POST", draining_worker, "/drain", Json::object())
+      .value("unavailable_segment_count", uint64_t{0});
+}
+
+// `loss_limit` is null without --force. It falls when segments return, so that a later outage cannot use it.
+void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers, Json& loss_limit,
                    const ProgressCallback& show_progress) {
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     uint64_t segment_count = 0;
@@ -159,17 +169,24 @@ void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers
     bool is_finished = true;
     bool is_needed_by_jobs = false;
     for (const ProcessEntry& worker : workers) {
-      const Json state = call_worker_route(cluster, "POST", worker, "/drain", {{"force", is_forced}});
+      const Json state = call_worker_route(cluster, "POST", worker, "/drain", {{"max_lost_segment_count", loss_limit}});
       segment_count += state.value("remaining_segment_count", uint64_t{0});
       unavailable_count = state.value("unavailable_segment_count", uint64_t{0});
+      if (!loss_limit.is_null() && loss_limit > unavailable_count) loss_limit = unavailable_count;
       is_needed_by_jobs |= state.value("is_needed_by_jobs", false);
       is_finished &= state.at("is_finished").get<bool>();
     }
     if (is_finished) return;
     std::string progress = format_text("{} segments remain to be moved", segment_count);
     if (unavailable_count > 0) {
-      progress += format_text("; {} segments have no copy that is up: start their workers and mount their disks{}",
-                              unavailable_count, is_forced ? "" : ", or pass --force if they are lost for good");
+      progress += format_text("; {} segments have no copy that is up: start their workers and mount their disks",
+                              unavailable_count);
+      if (loss_limit.is_null()) {
+        progress += ", or pass --force if they are lost for good";
+      } else if (loss_limit < unavailable_count) {
+        progress += format_text(", or repeat the command if they are lost for good, since this --force covers only {}",
+                                format_json(loss_limit));
+      }
     }
     if (is_needed_by_jobs) progress += "; a job without a spare round must end or be cancelled";
     show_progress(progress);
@@ -188,11 +205,13 @@ std::vector<std::string> decommission_workers(ClusterClient& cluster, std::span<
     check_input(workers.back().role == kWorkerRole, "{} is not a worker", id);
   }
   remove_workers(layout, worker_ids);  // Checks what would remain.
+  Json loss_limit;
+  if (is_forced && !workers.empty()) loss_limit = count_unavailable_segments(cluster, workers.front(), show_progress);
   do {
-    drain_workers(cluster, workers, is_forced, show_progress);
+    drain_workers(cluster, workers, loss_limit, show_progress);
     if (layout.is_local) continue;
     if (auto ids = list_running_workers(cluster, workers, show_progress); !ids.empty()) return ids;
-  } while (!try_remove_members(cluster, workers, is_forced));
+  } while (!try_remove_members(cluster, workers, loss_limit));
   evaluate_failpoint("decommission.after_removal");
   const File lock = lock_cluster_directory(layout.directory);
   layout = ClusterLayout::read_layout(layout.directory);

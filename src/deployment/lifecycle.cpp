@@ -81,8 +81,8 @@ std::string describe_unavailable_processes(const ClusterStatus& cluster) {
 // The leader takes a worker that has just ended for up. This tells the workers that it has heard from since.
 class HeartbeatWatch {
  public:
-  // Returns a worker that has sent no heartbeat since the first call, or an empty string.
-  std::string find_silent_worker(const Json& leader_view) {
+  // Names a worker that has sent no heartbeat since the first call, or returns an empty string.
+  std::string describe_silent_worker(const Json& leader_view) {
     std::string silent_id;
     for (const Json& worker : leader_view.at("workers")) {
       if (!worker.contains("heartbeat_count") || worker.at("state") != "up") continue;  // Release 0.4.0 has no count.
@@ -90,7 +90,7 @@ class HeartbeatWatch {
       if (first_positions_.try_emplace(worker.at("id"), position).first->second == position)
         silent_id = worker.at("id");
     }
-    return silent_id;
+    return silent_id.empty() ? "" : silent_id + " has sent no heartbeat since this command began";
   }
 
  private:
@@ -244,6 +244,14 @@ void restart_cluster(const ClusterLayout& layout, Duration timeout, const Progre
   }
 }
 
+void wait_for_heartbeats(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress) {
+  HeartbeatWatch heartbeats;
+  wait_for_status(layout, timeout, show_progress, [&](const ClusterStatus& cluster) {
+    return cluster.leader_view.is_null() ? "no coordinator leads"
+                                         : heartbeats.describe_silent_worker(cluster.leader_view);
+  });
+}
+
 ClusterStatus wait_until_healthy(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress) {
   const auto task_deadline = Clock::now() + std::min(timeout / 2, kLowBudgetTaskTimeout);
   HeartbeatWatch heartbeats;
@@ -251,8 +259,8 @@ ClusterStatus wait_until_healthy(const ClusterLayout& layout, Duration timeout, 
     std::string reason = describe_unavailable_processes(cluster);
     if (!reason.empty()) return reason;
     // The status of a local cluster comes from its processes.
-    if (const std::string id = layout.is_local ? "" : heartbeats.find_silent_worker(cluster.leader_view); !id.empty())
-      return id + " has sent no heartbeat since this command began";
+    if (!layout.is_local) reason = heartbeats.describe_silent_worker(cluster.leader_view);
+    if (!reason.empty()) return reason;
     const Json& segment_count = cluster.leader_view.at("under_replicated_segment_count");
     if (segment_count != 0) return format_json(segment_count) + " segments are under-replicated";
     if (Clock::now() < task_deadline && cluster.leader_view.value("has_low_budget_tasks", false))

@@ -23,6 +23,8 @@ size_t stop_cluster(const ClusterLayout& layout);
 // Restarts the managed processes one machine at a time, each once the cluster is healthy.
 void restart_cluster(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress);
 
+// Waits until each worker has either sent a heartbeat since this call, or is down for the leader.
+void wait_for_heartbeats(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress);
 // Waits until a leader serves, every process is up and every segment has all its replicas. Also waits, for a
 // limited time, for tasks whose loss in a restart could abort a job.
 ClusterStatus wait_until_healthy(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress);

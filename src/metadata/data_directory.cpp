@@ -25,6 +25,8 @@ constexpr size_t kDrawnIdSize = 16;
 // These are written only after the identity, so without one they come from version 0.1.0. They include every
 // file whose data is modified in place.
 constexpr std::array kStateNames = {"commit_records", "catalog_position", "acknowledged_position", "etcd"};
+// A worker deletes whatever it finds in these.
+constexpr std::array kTemporaryNames = {"incoming", "scratch", "trash", "summaries", "batches"};
 constexpr Duration kLockTimeout = 3s;
 
 std::string format_identity(std::string_view cluster_id) {
@@ -56,8 +58,7 @@ std::vector<Path> list_foreign_directories(const Path& directory) {
 
 // The identity stays, so that a process that is killed meanwhile moves the rest at its next start. The
 // destination gets its unique name last, so that the rest joins the first part.
-void move_foreign_files(const Path& directory, const std::string& owner_id) {
-  const std::vector<Path> paths(std::filesystem::directory_iterator(directory), {});
+void move_foreign_files(const Path& directory, std::span<const Path> paths, std::string_view owner_id) {
   const Path destination = directory / format_text("{}{}-partial", kForeignPrefix, owner_id);
   create_directories_durably(destination);
   for (const Path& path : paths) {
@@ -70,6 +71,18 @@ void move_foreign_files(const Path& directory, const std::string& owner_id) {
   std::filesystem::rename(destination, final_path);
   sync_directory(directory);
   spdlog::error("foreign_files_moved owner_cluster_id={} destination={:?}", owner_id, final_path.string());
+}
+
+// Returns another program's directories that a worker would empty.
+std::vector<Path> list_occupied_temporary_directories(const Path& directory) {
+  std::vector<Path> paths;
+  if (std::filesystem::exists(directory / kIdentityName) || std::filesystem::exists(directory / "segments"))
+    return paths;
+  for (const char* name : kTemporaryNames) {
+    if (std::filesystem::exists(directory / name) && !std::filesystem::is_empty(directory / name))
+      paths.push_back(directory / name);
+  }
+  return paths;
 }
 
 // Writes the ID in the name `foreign-ID-TIME` to `identity`, so that the owner accepts the files when they return.
@@ -106,7 +119,11 @@ File lock_data_directory(const Path& directory) {
 
 void claim_data_directory(const Path& directory, const std::string& cluster_id) {
   if (read_identity(directory) != cluster_id) {
-    if (const auto owner_id = find_foreign_owner(directory, cluster_id)) move_foreign_files(directory, *owner_id);
+    if (const auto owner_id = find_foreign_owner(directory, cluster_id)) {
+      move_foreign_files(directory, std::vector<Path>(std::filesystem::directory_iterator(directory), {}), *owner_id);
+    } else if (const std::vector<Path> paths = list_occupied_temporary_directories(directory); !paths.empty()) {
+      move_foreign_files(directory, paths, kUnknownOwner);
+    }
     evaluate_failpoint("migration.before_identity");
     write_identity(directory, cluster_id);
   }

@@ -58,6 +58,12 @@ void forget_removed_workers(Membership& membership, const Json& indexes) {
 
 bool has_flag(const Json& body, const char* name) { return body.is_object() && body.value(name, Json()) == true; }
 
+LossLimit read_loss_limit(const Json& body) {
+  const Json limit = body.is_object() ? body.value("max_lost_segment_count", Json()) : Json();
+  check_input(limit.is_null() || limit.is_number_unsigned(), "max_lost_segment_count must be a non-negative integer");
+  return limit.is_null() ? LossLimit() : limit.get<uint64_t>();
+}
+
 }  // namespace
 
 Json StorageRoutes::update_settings(const HttpRequest& request, const Json& changes) {
@@ -136,7 +142,7 @@ StorageRoutes::StorageRoutes(HttpServer& server, CatalogService& catalog, Replic
   });
   server.add_json_route("POST", "/v1/workers/{index}/drain", [&](const HttpRequest& request, const Json& body) {
     const WorkerId worker = parse_worker_index(request);
-    const DrainProgress progress = registry.drain_worker(worker, has_flag(body, "force"), request.caller.token_name);
+    const DrainProgress progress = registry.drain_worker(worker, read_loss_limit(body), request.caller.token_name);
     const bool is_needed_by_jobs = operations.get_gateway().has_irreplaceable_attempts(worker);
     return Json{{"is_finished", progress.is_finished && !is_needed_by_jobs},
                 {"remaining_segment_count", progress.remaining_segment_count},
@@ -149,7 +155,7 @@ StorageRoutes::StorageRoutes(HttpServer& server, CatalogService& catalog, Replic
     return Json::object();
   });
   server.add_json_route("DELETE", "/v1/workers/{index}", [&](const HttpRequest& request, const Json& body) {
-    registry.remove_worker(parse_worker_index(request), has_flag(body, "is_configured"), has_flag(body, "force"),
+    registry.remove_worker(parse_worker_index(request), has_flag(body, "is_configured"), read_loss_limit(body),
                            request.caller.token_name);
     return Json::object();
   });

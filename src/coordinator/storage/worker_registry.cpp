@@ -56,7 +56,7 @@ void WorkerRegistry::append_removal(WorkerId id, std::string_view token_name) {
   placement_.refresh_workers();
 }
 
-WorkerRegistry::DependentSegments WorkerRegistry::count_dependent_segments(WorkerId id, bool is_forced) {
+WorkerRegistry::DependentSegments WorkerRegistry::count_dependent_segments(WorkerId id, LossLimit loss_limit) {
   placement_.refresh_workers();
   const StorageWorker& worker = replicas_.get_worker(id);
   const auto is_other_keeper = [&](const StorageWorker& other) { return other.id != id && other.is_keeping_copies(); };
@@ -71,7 +71,8 @@ WorkerRegistry::DependentSegments WorkerRegistry::count_dependent_segments(Worke
            replicas_.count_distinct(group.holders, &StorageWorker::domain, is_other_keeper) >= kAcknowledgedCopyCount;
   };
   // After a leader change, a running worker's copies are not up until it has reported them.
-  const bool accepts_loss = is_forced && (worker.is_up || replicas_.is_down_for(worker, kWorkerReportTimeout));
+  const bool accepts_loss = loss_limit && replicas_.count_segments(GroupHealth::kUnavailable) <= *loss_limit &&
+                            (worker.is_up || replicas_.is_down_for(worker, kWorkerReportTimeout));
   DependentSegments segments;
   for (const auto& [group_id, group] : replicas_.get_groups()) {
     // No report proves that the worker lacks a copy: a disk can be absent for any part of an inventory. So only a copy
@@ -122,7 +123,7 @@ bool WorkerRegistry::is_recorder_replaced(WorkerId id) const {
          catalog_.get_recorded_position().index >= catalog.recorder_change_index;
 }
 
-DrainProgress WorkerRegistry::drain_worker(WorkerId id, bool is_forced, std::string_view token_name) {
+DrainProgress WorkerRegistry::drain_worker(WorkerId id, LossLimit loss_limit, std::string_view token_name) {
   // A running ingest learns of a drain when it renews its lease, every second. Its last write is reported later.
   constexpr Duration kUploadReportDuration = 2s + kMaxStorageSyncInterval;
   std::unique_lock departure_lock(departure_mutex_);
@@ -147,7 +148,7 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id, bool is_forced, std::str
   const bool may_receive_segments =
       Clock::now() < resumed_drain_deadline_ ||
       (uploads_.has_client_upload() && Clock::now() < last_drain_start_time_ + kUploadReportDuration);
-  if (may_receive_segments || count_dependent_segments(id, is_forced).count > 0) {
+  if (may_receive_segments || count_dependent_segments(id, loss_limit).count > 0) {
     lock.unlock();
     std::this_thread::sleep_for(kRequestWaitTime / 3);
     lock.lock();
@@ -158,17 +159,17 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id, bool is_forced, std::str
       !std::ranges::contains(catalog.recorders.ids, id) &&
       (catalog_.wait_until_recorded(lock, catalog.recorder_change_index) ||
        (is_recorder_replaced(id) && replicas_.is_down_for(replicas_.get_worker(id), kRecorderTimeout)));
-  const size_t segment_count = count_dependent_segments(id, is_forced).count;
+  const size_t segment_count = count_dependent_segments(id, loss_limit).count;
   return {segment_count == 0 && are_records_moved && !may_receive_segments, segment_count,
           replicas_.count_segments(GroupHealth::kUnavailable)};
 }
 
-void WorkerRegistry::remove_worker(WorkerId id, bool is_configured, bool is_forced, std::string_view token_name) {
+void WorkerRegistry::remove_worker(WorkerId id, bool is_configured, LossLimit loss_limit, std::string_view token_name) {
   std::unique_lock departure_lock(departure_mutex_);
   Lock lock = catalog_.lock_for_serving();
   if (!catalog_.get_catalog().removed_workers.contains(id)) {
     if (!is_configured && !membership_.find_worker(id) && !catalog_.get_catalog().members.contains(id)) return;
-    const DependentSegments segments = count_dependent_segments(id, is_forced);
+    const DependentSegments segments = count_dependent_segments(id, loss_limit);
     const StorageWorker& worker = replicas_.get_worker(id);
     if (!replicas_.is_down_for(worker, 0s) && !worker.info.is_draining) {
       throw_error(ErrorCode::kConflict, "worker {} is running and has not been drained", id);

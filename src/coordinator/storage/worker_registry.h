@@ -5,6 +5,9 @@
 
 namespace tercet {
 
+// A forced decommission ignores the segments without a copy that is up, while the cluster has at most this many.
+using LossLimit = std::optional<uint64_t>;
+
 struct DrainProgress {
   bool is_finished = false;
   size_t remaining_segment_count = 0;
@@ -26,18 +29,18 @@ class WorkerRegistry {
   // Removes the drained workers that only the configuration lists as removed.
   void remove_unconfigured_workers();
 
-  // These two take the lock, and are idempotent. With `is_forced`, they ignore segments without a copy that is up.
-  DrainProgress drain_worker(WorkerId id, bool is_forced, std::string_view token_name);
+  // These two take the lock, and are idempotent.
+  DrainProgress drain_worker(WorkerId id, LossLimit loss_limit, std::string_view token_name);
   // Throws kConflict if segments depend on the worker, and kUnavailable until the removal is recorded.
   // An `id` that is no member stays available to a future worker, unless the caller states that it `is_configured`.
-  void remove_worker(WorkerId id, bool is_configured, bool is_forced, std::string_view token_name);
+  void remove_worker(WorkerId id, bool is_configured, LossLimit loss_limit, std::string_view token_name);
 
  private:
   struct DependentSegments {
     size_t count = 0;            // They would lack a copy without the worker.
     size_t last_copy_count = 0;  // Those of them that would have none.
   };
-  DependentSegments count_dependent_segments(WorkerId id, bool is_forced = false);
+  DependentSegments count_dependent_segments(WorkerId id, LossLimit loss_limit = {});
   // Has the worker's segments of running ingests copied.
   void stage_uploaded_segments(WorkerId id);
   void check_remaining_domains(WorkerId id);
