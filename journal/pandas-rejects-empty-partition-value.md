@@ -9,3 +9,11 @@ way on a directory that pandas itself wrote.
 help. Passing `partitioning` does, and `docs/export.md` shows it.
 
 **Test.** `test_pandas_reads_a_partition_with_an_empty_value` in `tests/test_export_readers.py` checks that call, and expects the default one to fail.
+
+**Tried**, on directories written with pyarrow:
+
+| Layout | pandas | Other readers |
+| --- | --- | --- |
+| The partition's column also in each file | The same error | |
+| `%5F_HIVE_DEFAULT_PARTITION__` | The same error | DuckDB returns that name as the value. |
+| `NAME=`, without a value | Reads it | Spark's source asserts that a partition's value is not empty. |

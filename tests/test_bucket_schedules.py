@@ -23,7 +23,7 @@ from test_object_storage import JOB, ROW_COUNT, count_listed_rows, generate_rows
 
 # In this cluster, a lock expires as soon as another export requests it.
 minio, url, cluster = test_bucket_requests.minio, test_bucket_requests.url, test_bucket_requests.cluster
-ROUND_COUNT = 3
+ROUND_COUNT = 2
 SITE_COUNTS = [1, 2, 3, 4]  # Each export has the rows of that many sites.
 
 

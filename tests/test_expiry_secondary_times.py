@@ -5,7 +5,7 @@ import pytest
 import test_ingest_before_finalize
 from independent import model
 from support.data import build_table
-from support.failpoint_gate import FailpointBarrier
+from support.failpoint_gate import FailpointBarrier, FailpointGate
 from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import DAY_MS, expire_before
 
@@ -221,6 +221,27 @@ def test_an_expiry_of_unreadable_records_takes_an_upper_bound(unfinalized_cluste
     expire_before(cluster, "flows", FIRST_DAY + 2)
     assert_refused(cluster, "flows", "export_time", f"export_time >= {WATERMARK + 4 * HOUR_MS}")
     assert count_records(cluster, "flows", f"export_time >= {last_time}") == 1
+
+
+def test_a_retained_long_flow_does_not_refuse_a_job_before_finalize(unfinalized_cluster):
+    cluster, last_time = unfinalized_cluster, (FIRST_DAY + 32) * DAY_MS
+    for day in [FIRST_DAY, FIRST_DAY + 2]:
+        ingest_flows(cluster, "flows", [day * DAY_MS], 1000)
+    expire_before(cluster, "flows", FIRST_DAY + 2)
+    ingest_flows(cluster, "flows", [last_time], 2**32 - 1)
+    assert count_records(cluster, "flows", f"end_time >= {last_time}") == 1
+    assert_refused(cluster, "flows", "end_time", f"end_time >= {WATERMARK}")
+
+    # A new leader plans the batch again from its stored inputs.
+    job = {"name": "sorted", "kind": "sort", "dataset": "flows", "key": ["bytes"], "where": f"end_time >= {last_time}"}
+    gate = FailpointGate(cluster, "export.before_lease")
+    process = cluster.start_batch([job], cluster.create_path())
+    gate.wait_for_thread()
+    leader_id = cluster.wait_for_leader()
+    cluster.kill_process(leader_id)
+    cluster.start_process(leader_id)
+    gate.release_thread()
+    assert cluster.finish_batch(process)["jobs"][0]["result"]["record_count"] == 1
 
 
 @mark_open_bug("before feature version 7, the times of skipped records are not stored")

@@ -21,10 +21,15 @@ local_night = test_export_remedies.local_night
 class RestartableExporter:
     def __init__(self, night, machine):
         self.night, self.directory, self.id = night, night.root / machine, machine.replace("worker", "exporter")
-        pid = night.cluster.known_processes[self.id]["pid"]
-        self.config_path = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2]
+        self.pid = night.cluster.known_processes[self.id]["pid"]
+        self.config_path = Path(f"/proc/{self.pid}/cmdline").read_text().split("\0")[2]
+
+    def restore_pid(self):
+        """The cluster's status has no PID for an exporter that the test has started."""
+        self.night.cluster.known_processes[self.id]["pid"] = self.pid
 
     def kill_process(self):
+        self.restore_pid()
         self.night.cluster.kill_process(self.id)
 
     def start_process(self):
@@ -35,7 +40,8 @@ class RestartableExporter:
         self.night.exporter_stack.enter_context(process)
         self.night.exporter_stack.callback(process.kill)
         assert b"started" in process.stdout.readline()
-        cluster.known_processes[self.id]["pid"] = ProcessId(process.pid)
+        self.pid = ProcessId(process.pid)
+        self.restore_pid()
 
 
 def start_final_check(night):

@@ -119,7 +119,10 @@ class LossSchedule:
         self.check_exports(batch_id)
         for name in JOBS:
             assert read_all_values(night.root, name) == night.values, (name, self.events)
-        self.cluster.wait_until_healthy()
+        wait_until(self.has_all_workers, "every worker is up")
+
+    def has_all_workers(self):
+        return {process["state"] for process in self.cluster.list_processes("worker")} == {"up"}
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -186,18 +186,19 @@ def test_a_paused_removal_neither_blocks_nor_damages_a_later_publication(shared_
     cluster.run_command(*command)
     if publication == "in_place":
         (directory / "notes").mkdir()
-    gate = FailpointGate(cluster, f"export.before_{step}")
+    exporter, gate = RestartableExporter(night, "worker-2"), FailpointGate(cluster, f"export.before_{step}")
     numbers = {name: night.read_manifest("sorted")[name] + 1 for name in ("generation", "publication_number")}
     assert report_publication(cluster, cluster, f"{MACHINE_LOCAL_PATH}/sorted", ["worker-2"], **numbers) == 200
     gate.wait_for_thread()
-    cluster.pause_process("exporter-2")
+    exporter.restore_pid()
+    cluster.pause_process(exporter.id)
     if publication == "repair":
         night.list_paths("sorted")[0].unlink(missing_ok=True)
         cluster.run_command("batch", "repair", "night", *night.options)
     else:
         run_later_night(night, command)
     expected_paths = set(directory.rglob("*"))
-    cluster.resume_process("exporter-2")
+    cluster.resume_process(exporter.id)
     gate.release_thread()
     wait_for_confirmations(cluster)
     assert set(directory.rglob("*")) == expected_paths

@@ -347,12 +347,12 @@ TimeMaxima Dataset::get_expired_times(uint64_t sequence) const {
   if (const auto next = expired_times.upper_bound(sequence); next != expired_times.begin())
     return std::prev(next)->second;
   const Word watermark = get_watermark(sequence);
+  if (watermark == 0) return {};
+  TimeMaxima times = compute_partition_times(*this, sequence, estimate_expired_times);
+  // The oldest retained partition is a sample of the purged ones, and of the records that ingests skipped.
   const auto oldest =
-      std::ranges::find_if(summaries, [&](const auto& partition) { return !is_undone(partition, sequence); });
-  if (watermark == 0 || oldest == summaries.end()) return {};
-  // The oldest remaining partition is a sample of those that were purged.
-  TimeMaxima times = estimate_expired_times(schema, oldest->summary, watermark);
-  merge_time_maxima(times, compute_partition_times(*this, sequence, estimate_expired_times));
+      std::ranges::find_if(summaries, [&](const auto& partition) { return partition.removed_sequence > sequence; });
+  if (oldest != summaries.end()) merge_time_maxima(times, estimate_expired_times(schema, oldest->summary, watermark));
   return times;
 }
 

@@ -34,7 +34,7 @@ std::string describe_loss(const JobInput& input, const SelectedRanges& times, co
 // A folding changes no column but the time, and so no secondary time but `end_time`.
 TimeMaxima list_affected_times(const DatasetProfile& dataset) {
   TimeMaxima times = dataset.expired_times;
-  // A profile of feature version 6 cannot store them, so the retained records serve as a sample.
+  // A profile of release 0.4.0 lacks them, so the retained records serve as a sample.
   if (times.empty() && !dataset.summary.bounds.empty())
     times = estimate_expired_times(dataset.schema, dataset.summary, *dataset.watermark);
   if (is_link_log(dataset.schema) && dataset.truncation_watermark == 0) {

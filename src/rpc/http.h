@@ -21,7 +21,8 @@ struct HttpRequest {
   std::string body;
   std::stop_token stop_token;  // Stopped within a second after the client has closed the connection.
   Caller caller;
-  std::string action;  // The route's name in the audit log.
+  std::string action;                  // The route's name in the audit log.
+  bool is_from_release_0_4_0 = false;  // Its header is exactly that of the programs of 0.4.0, which name no release.
 };
 
 struct HttpResponse {

@@ -71,7 +71,8 @@ HttpResponse HttpClient::send_request(const std::string& address, std::string_vi
   check_input(is_header_safe(address) && is_header_safe(target), "URL {:?} has an unescaped character",
               format_text("{}{}", address, target));
   const std::string request = format_text(
-      "{} {} HTTP/1.1\r\nHost: {}\r\n{}Prefer: processing\r\nContent-Type: application/json\r\nContent-Length: "
+      "{} {} HTTP/1.1\r\nHost: {}\r\n{}User-Agent: tercet\r\nPrefer: processing\r\nContent-Type: "
+      "application/json\r\nContent-Length: "
       "{}\r\n\r\n{}",
       method, target, address, state_->authorization_line, body.size(), body);
   const WaitLimits limits{.timeout = timeout, .deadline = Clock::now() + timeout, .stop_token = stop_token};

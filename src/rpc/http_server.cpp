@@ -54,6 +54,13 @@ std::string extract_token(std::string_view authorization) {
   return decoded.substr(decoded.find(':') + 1);
 }
 
+bool has_release_0_4_0_header(const Message& message) {
+  constexpr std::array<std::string_view, 5> kNames = {"Host", "Authorization", "Prefer", "Content-Type",
+                                                      "Content-Length"};
+  return std::ranges::equal(message, kNames, {},
+                            [](const auto& field) { return std::string_view(field.name_string()); });
+}
+
 // A browser adds saved basic credentials to a request that another site's page sends.
 bool is_cross_origin(const Message& message) {
   const std::string_view origin = message[http::field::origin];
@@ -261,9 +268,11 @@ struct HttpServer::State {
                       weak_completion = std::weak_ptr(completion), message = std::move(message)]() mutable {
       const bool is_head = message.method() == http::verb::head;
       if (clockid_t clock{}; pthread_getcpuclockid(pthread_self(), &clock) == 0) *cpu_clock = clock;
-      HttpResponse response = router.handle_request(
-          is_head ? "GET" : message.method_string(), message.target(),
-          {.body = std::move(message.body()), .stop_token = stop_token, .caller = std::move(caller)});
+      HttpResponse response = router.handle_request(is_head ? "GET" : message.method_string(), message.target(),
+                                                    {.body = std::move(message.body()),
+                                                     .stop_token = stop_token,
+                                                     .caller = std::move(caller),
+                                                     .is_from_release_0_4_0 = has_release_0_4_0_header(message)});
       handle->post_function([weak_completion, response = std::move(response)]() mutable {
         if (const auto completion = weak_completion.lock()) {
           completion->response = std::move(response);

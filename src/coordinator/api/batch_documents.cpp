@@ -17,7 +17,6 @@ namespace {
 constexpr double kMinProgressForEstimate = 0.01;
 constexpr uint64_t kMaxResultTableBytes = kGiB;
 constexpr size_t kTypicalReportBytes = 2 * kKiB;
-constexpr FeatureVersion kCommittedStateVersion = 7;
 
 // What has changed about a batch's exports since the jobs' final reports.
 struct ExportUpdates {

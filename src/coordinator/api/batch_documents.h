@@ -6,6 +6,9 @@
 
 namespace tercet {
 
+// From this version on, a job whose publication is unconfirmed has the state "committed".
+inline constexpr FeatureVersion kCommittedStateVersion = 7;
+
 size_t count_stalled_jobs(JobTable& table);
 Json describe_batch_summary(const BatchSummary& summary, int64_t retention_time);
 // Returns the counts of a finished batch's succeeded jobs whose export needs a repair.

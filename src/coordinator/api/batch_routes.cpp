@@ -69,6 +69,15 @@ uint64_t get_number_parameter(const HttpRequest& request, const std::string& nam
   return *value;
 }
 
+// That client would exit with status 0 for a committed job, and cannot read the parts of a finalized cluster.
+void check_client_release(const HttpRequest& request, bool is_streaming) {
+  if (!is_streaming || !request.is_from_release_0_4_0 || get_cluster_feature_version() < kCommittedStateVersion) return;
+  throw_error(ErrorCode::kConflict,
+              "the cluster has feature_version={}, so a batch with --output needs a client of release 0.4.1 or later; "
+              "upgrade this client",
+              get_cluster_feature_version());
+}
+
 std::string wait_and_describe(BatchRun& batch, const HttpRequest& request, bool is_replayed = false) {
   const LongPoll long_poll(request);
   batch.wait_for_jobs(get_number_parameter(request, "ended_count", UINT32_MAX),
@@ -89,6 +98,7 @@ std::string submit_batch(BatchService& batches, const HttpRequest& request, cons
     repaired_batch_owner = get_batch_owner(*repaired_batch);
   }
   BatchRequest batch_request = parse_batch_request(batches, request.parameters.at("batch_id"), body);
+  check_client_release(request, batch_request.is_streaming);
   batch_request.owner = request.caller.token_name;
   batch_request.repaired_batch_owner = std::move(repaired_batch_owner);
   check_input(!batch_request.id.starts_with(kQueryBatchPrefix) || batch_request.id != batch_request.request_id,
@@ -223,6 +233,7 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
                                [&batches, method, handle](Request request, const Json& body) {
                                  const auto batch =
                                      find_batch(batches, request.parameters.at("batch_id"), get_submit_time(request));
+                                 check_client_release(request, batch->get_table().get_submission().is_streaming);
                                  if (method != "GET") check_batch_owner(request, *batch);
                                  return handle(*batch, request, body);
                                });
@@ -231,6 +242,7 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
     server.add_json_text_route(
         method, format_text("/v1/jobs/{{job_id}}{}", suffix), [&batches, method, handle](Request request, const Json&) {
           const auto [batch, index] = find_job(batches, request.parameters.at("job_id"), get_submit_time(request));
+          check_client_release(request, batch->get_table().get_submission().is_streaming);
           if (method == "GET") return handle(*batch, index, request);
           check_batch_owner(request, *batch);
           std::string response = handle(*batch, index, request);

@@ -5,12 +5,20 @@
 #include "base/failpoint.h"
 #include "base/program_version.h"
 #include "migrations/batch_migration.h"
+#include "storage/secondary_times.h"
 
 namespace tercet {
 namespace {
 
 std::string get_planner_version() {
-  return format_text("{}\n", evaluate_failpoint("batch.change_planner_version") ? "next" : kProgramVersion.release);
+  return std::string(evaluate_failpoint("batch.change_planner_version") ? "next" : kProgramVersion.release);
+}
+
+// The first line of encoded planning inputs is RELEASE[ EXPIRED_TIMES]. Returns both parts.
+std::pair<std::string_view, std::string_view> parse_first_line(ByteSpan planning_inputs) {
+  const std::string_view line = view_text(planning_inputs).substr(0, view_text(planning_inputs).find('\n'));
+  const size_t release_size = std::min(line.find(' '), line.size());
+  return {line.substr(0, release_size), line.substr(release_size)};
 }
 
 }  // namespace
@@ -38,8 +46,15 @@ template PartPlacement decode_record(ByteSpan);
 template LedgerEntry decode_record(ByteSpan);
 template LedgerCheckpoint decode_record(ByteSpan);
 
-Bytes encode_planning_inputs(const PlanningInputs& inputs) {
-  Bytes bytes(std::from_range, get_planner_version());
+Bytes encode_planning_inputs(PlanningInputs inputs) {
+  // Below kSecondaryTimesVersion, the record has no field for these. Release 0.4.0 skips another release's first line.
+  std::map<std::string, TimeMaxima> expired_times;
+  for (auto& [name, dataset] : inputs.datasets) {
+    if (!dataset.expired_times.empty() && get_cluster_feature_version() < kSecondaryTimesVersion)
+      expired_times[name] = std::exchange(dataset.expired_times, {});
+  }
+  Bytes bytes(std::from_range,
+              get_planner_version() + (expired_times.empty() ? "" : ' ' + format_json(Json(expired_times))) + '\n');
   bytes.append_range(encode_stored_record(inputs));
   return bytes;
 }
@@ -47,16 +62,21 @@ Bytes encode_planning_inputs(const PlanningInputs& inputs) {
 std::optional<PlanningInputs> try_decode_planning_inputs(ByteSpan bytes) {
   const ByteSpan record = bytes.subspan(view_text(bytes).find('\n') + 1);
   if (record.empty() || !find_stored_record_version(record)) return std::nullopt;
-  return decode_stored_record<PlanningInputs>(record);
+  auto inputs = decode_stored_record<PlanningInputs>(record);
+  if (const std::string_view text = parse_first_line(bytes).second; !text.empty()) {
+    for (auto& [name, times] : parse_json(text, "the planning inputs").get<std::map<std::string, TimeMaxima>>())
+      inputs.datasets.at(name).expired_times = std::move(times);
+  }
+  return inputs;
 }
 
 uint32_t find_first_replayable_revision(const BatchSubmission& submission) {
   const std::string planner_version = get_planner_version();
   for (uint32_t revision = submission.revisions.size(); revision > 0; --revision) {
-    if (!view_text(submission.revisions[revision - 1].planning_inputs).starts_with(planner_version))
+    if (parse_first_line(submission.revisions[revision - 1].planning_inputs).first != planner_version)
       return revision + 1;
   }
-  return view_text(submission.planning_inputs).starts_with(planner_version) ? 0 : 1;
+  return parse_first_line(submission.planning_inputs).first == planner_version ? 0 : 1;
 }
 
 }  // namespace tercet

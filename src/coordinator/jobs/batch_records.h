@@ -24,7 +24,7 @@ struct PlanningInputs {
 };
 
 // The encoding names the release. Decoding returns nullopt for releases before 0.4.0, whose inputs had no version.
-Bytes encode_planning_inputs(const PlanningInputs& inputs);
+Bytes encode_planning_inputs(PlanningInputs inputs);
 std::optional<PlanningInputs> try_decode_planning_inputs(ByteSpan bytes);
 
 // Only the release that wrote a ledger can replay it. Returns the revision after the last one of another release, or 0.

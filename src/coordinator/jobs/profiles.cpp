@@ -6,7 +6,6 @@
 
 #include "coordinator/space/disk_reports.h"
 #include "coordinator/storage_service.h"
-#include "storage/secondary_times.h"
 #include "storage/sort_key.h"
 #include "task/worker_memory.h"
 
@@ -122,7 +121,7 @@ DatasetProfiles measure_dataset_profiles(const DatasetSnapshots& snapshots) {
         .schema = snapshot->schema, .summary = snapshot->summary, .time_buckets = summarize_times(*snapshot)};
     profile.truncation_watermark = snapshot->truncation_watermark;
     if (snapshot->watermark != 0) profile.watermark = snapshot->watermark;
-    if (get_cluster_feature_version() >= kSecondaryTimesVersion) profile.expired_times = snapshot->expired_times;
+    profile.expired_times = snapshot->expired_times;
     profile.sort_key_words = snapshot->sort_key_words;
     const uint32_t sort_key_id = hash_sort_key(profile.sort_key_words);
     for (const GroupInfo& group : snapshot->groups) {
