@@ -1,5 +1,6 @@
-"""A release does not join a cluster whose previous upgrade is unfinished."""
+"""A new cluster is finalized at once, and no release joins a cluster whose previous upgrade is unfinished."""
 
+import pytest
 from support.cluster import Cluster
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
 from test_rolling_upgrade import NEW, get_leader_status, read_log, restart_processes, run_program
@@ -21,3 +22,18 @@ def test_the_next_release_starts_only_after_finalize(tmp_path, request):
     restart_processes(cluster, ["worker-1"], NEW)
     ingest_rows(cluster, "t", table := generate_rows(100, 0))
     assert_dataset_equals(cluster, "t", [table])
+
+
+@pytest.mark.parametrize("is_leader_restarted", [False, True])
+def test_a_new_deployment_is_finalized_without_one_control_host(deployment, is_leader_restarted):
+    deployment.run_init("1234", "--memory", "64MiB", "--threads", 1)
+    for number in (1, 2, 4):
+        deployment.start_host(number)
+    deployment.run_command("cluster", "recover", "--force")
+    if is_leader_restarted:
+        for number in (1, 2):
+            deployment.hosts[number].run_command("cluster", "stop", f"coordinator-{number - 1}")
+        for number in (1, 2, 3):
+            deployment.start_host(number)
+    ingest_rows(deployment, "t", generate_rows(100, 0))
+    assert get_leader_status(deployment)["is_finalized"]

@@ -1,9 +1,6 @@
 #include "coordinator/upgrade_service.h"
 
-#include <spdlog/spdlog.h>
-
 #include <boost/algorithm/string/join.hpp>
-#include <thread>
 
 #include "base/parallel.h"
 #include "base/program_version.h"
@@ -16,7 +13,6 @@ namespace tercet {
 namespace {
 
 constexpr Duration kProbeTimeout = 5s;
-constexpr Duration kRetryInterval = 500ms;
 constexpr size_t kMaxProbeThreadCount = 16;
 constexpr size_t kMaxListedProcessCount = 10;
 
@@ -90,24 +86,6 @@ bool finalize_upgrade(const ProcessConfig& config, const Membership& membership,
   return is_changed;
 }
 
-// An empty etcd may also have been lost during an upgrade. The leader then does not serve, and recovery adds a term.
-bool is_new_cluster_unfinalized(CatalogService& catalog) {
-  const Lock lock = catalog.acquire_lock();
-  return catalog.get_catalog().terms.size() == 1 &&
-         catalog.get_catalog().feature_version < kProgramVersion.feature_version;
-}
-
-void finalize_new_cluster(const ProcessConfig& config, const Membership& membership, CatalogService& catalog) {
-  for (; is_new_cluster_unfinalized(catalog); std::this_thread::sleep_for(kRetryInterval)) {
-    try {
-      catalog.lock_for_serving();
-      if (is_new_cluster_unfinalized(catalog)) finalize_upgrade(config, membership, catalog, [] {});
-    } catch (const Error& error) {
-      spdlog::debug("cluster_not_finalized error={:?}", std::string_view(error.what()));
-    }
-  }
-}
-
 }  // namespace
 
 void start_upgrade_service(const ProcessConfig& config, const Membership& membership, CatalogService& catalog,
@@ -120,8 +98,6 @@ void start_upgrade_service(const ProcessConfig& config, const Membership& member
                 {"feature_version", kProgramVersion.feature_version},
                 {"is_changed", is_changed}};
   });
-  if (is_new_cluster_unfinalized(catalog))
-    std::thread([&] { finalize_new_cluster(config, membership, catalog); }).detach();
 }
 
 }  // namespace tercet

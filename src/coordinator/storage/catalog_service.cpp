@@ -76,7 +76,7 @@ void CatalogService::install_catalog(Lock& lock, DatasetCatalog catalog) {
   log_.replace_catalog(lock, std::move(catalog));
   start_catalog();
   recorded_position_ = {};
-  awaited_index_ = witnessed_index_ = overdue_index_ = 0;
+  awaited_index_ = witnessed_index_ = overdue_index_ = raise_index_ = 0;
   was_seed_awaited_ = false;
   is_history_confirmed_ = false;
   recoverable_sequence_ = 0;
@@ -193,10 +193,24 @@ void CatalogService::check_worker_history(const SyncStorageRequest& request) {
   if (!divergence_ && std::ranges::contains(catalog.recorders.ids, request.worker)) advance_recorded_position();
 }
 
+// An empty etcd may also have been lost during an upgrade, so this waits for the workers' confirmation.
+bool CatalogService::try_finalize_new_cluster() {
+  const DatasetCatalog& catalog = get_catalog();
+  const bool has_served = catalog.position.generation > 0 || catalog.position.sequence > 0 || !catalog.members.empty();
+  if (has_served) return true;
+  if (catalog.feature_version < kProgramVersion.feature_version) {
+    append_change(RaiseFeatureVersion{kProgramVersion.feature_version});
+    raise_index_ = catalog.position.index;
+  }
+  if (log_.get_durable_position().index < raise_index_) return false;
+  observe_cluster_feature_version(catalog.feature_version);
+  return true;
+}
+
 void CatalogService::update_witnesses() {
   if (divergence_) return;
   if (!is_history_confirmed_) {
-    if (!describe_missing_confirmation().empty()) return;
+    if (!describe_missing_confirmation().empty() || !try_finalize_new_cluster()) return;
     is_history_confirmed_ = true;
     notify_progress();
   }

@@ -94,6 +94,8 @@ class CatalogService {
   // `position` must have been on recorders in two domains.
   void advance_recoverable_sequence(const HistoryPosition& position);
   void start_catalog();
+  // Raises the feature version if no leader has served yet. Returns false until that is durable.
+  bool try_finalize_new_cluster();
   void notify_record_listener() const;
 
   ReplicaMap& replicas_;
@@ -110,6 +112,7 @@ class CatalogService {
   uint64_t awaited_index_ = 0;
   uint64_t witnessed_index_ = 0;  // At most that of `recorded_position_`.
   uint64_t overdue_index_ = 0;
+  uint64_t raise_index_ = 0;  // Of the change by try_finalize_new_cluster.
   Clock::time_point witness_time_;  // When `witnessed_index_` last advanced, or was last not awaited.
   std::optional<uint64_t> batch_generation_;
   size_t lost_batch_count_ = 0;
