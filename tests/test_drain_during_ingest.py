@@ -54,10 +54,11 @@ def test_a_leader_change_does_not_shorten_a_drain(start_cluster):
     assert_dataset_equals(cluster, "t", [TABLE])
 
 
-def test_an_ingest_with_a_late_renewal_survives_a_decommission(start_cluster):
+@pytest.mark.parametrize("blocked_step", ["placement", "chunk"])
+def test_an_ingest_with_a_late_renewal_survives_a_decommission(start_cluster, blocked_step):
     cluster = start_cluster(worker_count=2)
     drained_ids = cluster.list_process_ids("worker")
-    steps = ("renewal", "placement", "commit")
+    steps = ("renewal", blocked_step, "commit")
     renewal_gate, placement_gate, commit_gate = (FailpointGate(cluster, f"ingest.before_{step}") for step in steps)
     ingest = start_ingest(cluster, "t", TABLE)
     placement_gate.wait_for_thread()

@@ -101,13 +101,30 @@ void SegmentUploader::run_lease_loop(Duration interval, uint32_t worker_count) t
     update_slow_addresses(response.slow_addresses);
     // The remaining offers can name workers that are being decommissioned.
     const std::scoped_lock lock(placement_mutex_);
-    if (std::exchange(worker_count, response.worker_count) != response.worker_count ||
-        Clock::now() - offer_check_time_ > kOfferLifetime)
-      unused_placement_count_ = 0;
+    if (std::exchange(worker_count, response.worker_count) != response.worker_count) unused_placement_count_ = 0;
+    expire_offers();
     offer_check_time_ = std::max(offer_check_time_, request_time);
   }
 } catch (...) {
   record_failure(std::current_exception());
+}
+
+void SegmentUploader::expire_offers() {
+  if (Clock::now() - offer_check_time_ <= kOfferLifetime) return;
+  unused_placement_count_ = 0;
+  offer_expiry_time_ = Clock::now();
+}
+
+bool SegmentUploader::may_have_missed_drain(Clock::time_point placement_time, std::span<const std::string> holders) {
+  {
+    const std::scoped_lock lock(placement_mutex_);
+    expire_offers();
+    if (offer_expiry_time_ <= placement_time) return false;
+  }
+  const auto response = call_upload_route(cluster_, ExtendUploadRequest{upload_, 1, first_capability_});
+  return std::ranges::any_of(holders, [&](const std::string& address) {
+    return !std::ranges::contains(response.offers.at(0).addresses, address);
+  });
 }
 
 void SegmentUploader::update_slow_addresses(const std::vector<std::string>& addresses) {
@@ -154,8 +171,12 @@ void SegmentUploader::run_upload_loop() try {
     lock.unlock();
     evaluate_failpoint("ingest.before_placement");
     PlacementOffer offer = choose_placement(segment, false);
+    const Clock::time_point placement_time = Clock::now();
     dequeue_lock.unlock();
-    UploadedGroup group = upload_segment(segment, std::move(offer));
+    std::vector<std::string> holders;
+    UploadedGroup group = upload_segment(segment, std::move(offer), holders);
+    if (may_have_missed_drain(placement_time, holders))
+      group = upload_segment(segment, choose_placement(segment, true), holders);
     lock.lock();
     uploaded_.push_back(std::move(group));
     pending_bytes_ -= segment.chunks.size() * kSegmentChunkBytes;
@@ -172,7 +193,8 @@ void SegmentUploader::run_upload_loop() try {
 // once, since a free choice can leave one worker a whole segment ahead.
 PlacementOffer SegmentUploader::choose_placement(const EncodedSegment& segment, bool is_retry) {
   const std::scoped_lock lock(placement_mutex_);
-  if (is_retry || unused_placement_count_ == 0 || Clock::now() - offer_check_time_ > kOfferLifetime) {
+  expire_offers();
+  if (is_retry || unused_placement_count_ == 0) {
     offer_check_time_ = Clock::now();
     const auto count = static_cast<uint32_t>(std::clamp<size_t>(placed_segment_count_, 1, kMaxPlacementCount));
     offers_ = call_upload_route(cluster_, ExtendUploadRequest{upload_, count, first_capability_}).offers;
@@ -209,7 +231,7 @@ PlacementOffer SegmentUploader::choose_placement(const EncodedSegment& segment, 
   return offers_[used_offer_count_++];
 }
 
-UploadedGroup SegmentUploader::upload_segment(const EncodedSegment& segment, PlacementOffer offer) {
+UploadedGroup SegmentUploader::upload_segment(const EncodedSegment& segment, PlacementOffer offer, std::vector<std::string>& holders) {
   Clock::time_point deadline = Clock::now() + (evaluate_failpoint("ingest.short_timeout") ? 10s : kSegmentTimeout);
   CallOptions options{kFirstWriteTimeout, stop_source_.get_token()};
   Clock::time_point chunk_start_time;
@@ -221,7 +243,7 @@ UploadedGroup SegmentUploader::upload_segment(const EncodedSegment& segment, Pla
     return ByteSpan(segment.chunks[offset / kSegmentChunkBytes]);
   };
   std::vector<ReplicaReceipt> receipts;
-  std::vector<std::string> holders;
+  holders.clear();
   Error last_error(ErrorCode::kUnavailable, "no worker is available");
   size_t disk_failure_pass_count = 0;
   GroupPlacement placement;

@@ -66,7 +66,12 @@ class SegmentUploader {
   std::optional<std::vector<std::expected<ReplicaReceipt, Error>>> try_write_replicas(
       const SegmentInfo& info, std::span<const std::string> addresses,
       const std::function<ByteSpan(uint64_t)>& read_chunk, Duration timeout);
-  UploadedGroup upload_segment(const EncodedSegment& segment, PlacementOffer offer);
+  // Sets `holders` to the addresses of the copies.
+  UploadedGroup upload_segment(const EncodedSegment& segment, PlacementOffer offer, std::vector<std::string>& holders);
+  // Discards the offers if no request has confirmed them in time. Needs `placement_mutex_`.
+  void expire_offers();
+  // Returns whether offers have expired since `placement_time`, and a new one lacks one of `holders`.
+  bool may_have_missed_drain(Clock::time_point placement_time, std::span<const std::string> holders);
   PlacementOffer choose_placement(const EncodedSegment& segment, bool is_retry);
   void record_failure(std::exception_ptr failure);
 
@@ -84,6 +89,7 @@ class SegmentUploader {
   size_t used_offer_count_ = 0;                        // This prefix of `offers_` has a full segment each.
   size_t unused_placement_count_;                      // Until the leader is asked for current placements.
   Clock::time_point offer_check_time_ = Clock::now();  // Of the last request that returned or confirmed `offers_`.
+  Clock::time_point offer_expiry_time_;  // When expire_offers last discarded them.
   size_t placed_segment_count_ = 0;
   std::unordered_map<std::string, WorkerShare> shares_;     // By address.
   std::map<uint32_t, uint64_t> copyset_bytes_;              // By copyset index.
