@@ -13,7 +13,9 @@ the workers' reports. Waiting only if segments had been reported missed the newe
 the workers' removal. Placements now expire 3 s after the last request that confirmed them, which costs such a client one more request.
 `test_drain_during_ingest.py`: `an_ingest_with_a_late_renewal_survives_a_decommission`.
 
-**Not covered.** A client that is paused between choosing a placement and writing to it can still fail, without storing anything.
+**Paused after the choice.** A client that was paused between choosing a placement and writing to it still wrote both copies to drained workers, and its
+commit failed. If its offers expired during a write, it now asks for a new one, and writes the segment once more unless that names all its holders. In a large
+cluster, a pause of 3 s thus repeats the writes in flight. The same test's case `chunk` failed without this.
 
 **Test.** `test_decommission.py`: `a_running_ingest_survives_the_removal_of_its_holders`. A finished drain now has made the copies,
 so `an_ingest_waits_for_the_copies_that_a_drain_has_started` checks that a draining worker's copy does not count for a commit.

@@ -7,16 +7,24 @@ etcd is lost, `cluster recover` discards every batch, result and stored output.
 
 **Cause.** Batches are stored only in etcd. The workers witness its log only with a commit record of the catalog.
 
-**Options, on paper.** Neither was built, and neither bug is proved to be unfixable.
+**Fix.** An ended batch has an *archive*: its etcd entries in one file on each recorder. The catalog lists 16 bytes for it, the hashes of the batch's ID and of
+the file. The batch's end and `batch delete` wait for that commit record, so the workers contradict an etcd without it. A recovery keeps the catalog's outputs, deletes
+the batches that differ from their archives, and writes the missing ones back. Until then, no output changes and no snapshot is released: a batch that runs in the old
+etcd has the output ID of its own later result. etcd remains the source, from which a background pass fills new recorders, and archives the batches of earlier releases.
 
-| Option | Consequence |
+| Rejected on paper | Reason |
 | --- | --- |
-| End each batch with a catalog change, and wait for its commit record | The rollback is detected. But the only way on is `cluster recover`, so the loss of the latest results becomes that of all. |
-| Keep the batches of a rolled-back etcd in a recovery | A [deleted batch returns](recover-revives-deleted-batch.md) and is replayed, unless its deletion has a commit record. |
-| Store each batch's outcome as a replicated file that the catalog names | It fixes both. It needs a new format, and a job would need two failure domains to end, whereas one machine suffices today. |
+| Only a commit record for each batch | The rollback is detected, but the recovery then loses all results. |
+| Only keep the batches of a rolled-back etcd | A [deleted batch returns](recover-revives-deleted-batch.md), and a lost etcd has none. |
+| The results in the catalog | Up to 768 MiB in each coordinator's memory and in each checkpoint |
+| Each archive as a segment | 40,000 groups in the leader's memory, and a batch on one machine would block `cluster wait` and decommissions. |
 
-So the first is useful only together with the third, or with the second and recorded deletions.
+**Cost.** A batch's end takes two reads of etcd, one more write, and three more fsyncs on the recorders. On a loaded host with five workers, the median of 61 tiny `totals` commands rose from 31-36 ms to 53-54 ms.
+The leader has one more thread.
+Feature version 7 gains a change, a last field of the checkpoint and four RPC methods. Checkpoints of version 7 without that field are still read.
+An only etcd member that returns from a snapshot now needs `cluster recover` after any batch.
 
-**Tests.** `open_recovery: an_etcd_without_the_latest_results_is_not_served` and `a_recovery_keeps_the_results` are expected failures.
+**Tests.** `test_batch_recovery.py`. Its first four tests failed without the fix. Each recovery of the fault harness must keep the finished batches.
 
-**Open.**
+**Not covered.** A running batch, including its finished jobs. Batches before `cluster finalize`, since 0.4.0 cannot read the entry. A batch that ends
+while one failure domain is up or the disks are full, until the background pass has copied it. Archives are not scrubbed; a recovery takes the first of five that is intact.

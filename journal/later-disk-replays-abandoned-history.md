@@ -22,13 +22,12 @@ A worker cannot tell a deliberate restore from an accidental rollback.
 worker has for unacknowledged. If every worker runs, it now asks the coordinators, whose position files show that they were acknowledged. It then refuses without
 `--force`, keeps the catalog with it, and says how to keep the other history.
 
-**Cost.** The leader still stops until `cluster recover`, which discards the batches.
+**Second fix.** If etcd restarted after the disks had joined, their records contradicted its log. `cluster recover` set that log aside, and with it the only copy of
+the restored history. A recovery now starts a contradicted log if all members answer and most have one. The leader refuses to serve, and offers the same choice.
 
-**Tests.** `test_later_disks.py`. Its first test failed without the fix.
+**Cost.** The leader still stops until `cluster recover`. After a plain rollback of all members, that command reports `is_metadata_replaced` as false.
 
-**Open.** If etcd restarts after the disks have joined, their records can contradict its log, which `cluster recover` then sets aside. That was the loss without
-`--force`. The recovery now refuses, because a coordinator has acknowledged a position that the workers' history lacks, but it cannot bring the restored history
-back. The next attempt should start a contradicted log, and leave the decision to the leader. The file's last test is the expected failure.
+**Tests.** `test_later_disks.py`. Its first test failed without the first fix, and its last without the second.
 
 **No fix is possible** if no dataset has changed since the restore. Compare a restore whose later disk returns with an accidental rollback of etcd and of the other disks
 while that disk was off the list: every file is equal, and in the second case the disk has acknowledged ingests that a recovery must install. The evidence is also

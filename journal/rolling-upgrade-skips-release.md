@@ -5,11 +5,15 @@
 **Cause.** A program starts at `kMinRunningFeatureVersion`, and every process that reads its messages learns that version. If the cluster's is lower, that
 finalizes it beside programs that cannot follow.
 
-**No pair of releases triggers it.** 0.4.0 and 0.4.1 both start at version 6, and the releases before 0.4.0 cannot run beside either. It needs a program that starts
-at version 7.
+**Fix.** An earlier program cannot refuse the later one, whose messages look like those of a worker that has learned of a finalization. So each server asks the
+running ones before its first other message, in requests of version 6, which raise nothing. It exits if one is two feature versions behind, or if a leader
+of another release has a cluster version that it does not run beside. A stopped cluster has no process that answers, so it can still skip releases.
 
-**Why this release cannot refuse that program.** Its messages have version 7, like those of a worker that has learned of a finalization which a lost etcd has
-forgotten. Refusing workers by their newest version would also refuse an upgrade of the stopped cluster across two releases, which must work. The check belongs in the
-later program: at its start, it can ask the coordinators for their release and the cluster's version.
+0.4.1 itself asks nobody, since every release that can run beside it has version 6. It answers the next release, and the tests' `next` build runs the check.
 
-**Open.** No fix was tried.
+**Cost.** From the next release on, a start waits 1 s for each control process that is silent.
+
+**Tests.** `test_upgrade_order.py`: `the_next_release_starts_only_after_finalize`, which failed without the fix. The refusal beside the programs of 0.4.0 was
+checked once with a build of that release; CI has none.
+
+**Not covered.** While no leader answers, the next release can start on an unfinalized cluster whose running processes all have the previous one. That finalizes it.

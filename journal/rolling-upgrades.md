@@ -25,5 +25,5 @@ record, which the first build refuses; `feature_version_test.cpp` covers added f
 
 - With random placement, a large dataset soon has a segment with no replica on the leader's release. Jobs then wait for most of the roll.
 - No test records the layouts of RPC messages and planning inputs yet, since none is released.
-- Nothing prevents skipping a release. A program that is two feature versions ahead raises the version of each process that reads its messages.
+- A program that is two feature versions ahead raises the version of each process that reads its messages, so it now [refuses to start](rolling-upgrade-skips-release.md).
 - An old coordinator can take a vacant lease after the finalization. It exits when it loads the catalog, which costs one more failover.
