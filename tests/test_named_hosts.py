@@ -7,7 +7,6 @@ import subprocess
 import pytest
 from faults.network import TOOL_ENVIRONMENT, IsolatedCluster, has_network_namespaces
 from support.cluster import Cluster, read_process_state, wait_until
-from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
 
 pytestmark = pytest.mark.skipif(not has_network_namespaces(), reason="network namespaces are not available")
@@ -128,7 +127,6 @@ def test_a_replaced_host_that_returns_stops(start_machines, is_rebooted):
     assert_dataset_equals(administrator, "events", [TABLE])
 
 
-@mark_open_bug("a running server checks its address only at intervals", is_strict=False)
 def test_a_replaced_host_that_reconnects_does_not_displace_its_replacement(start_machines):
     administrator, hosts, replacement = start_machines(is_ipv6=False)
     replaced = hosts[1]
@@ -145,8 +143,7 @@ def test_a_replaced_host_that_reconnects_does_not_displace_its_replacement(start
     loss_count = count_worker_losses()
     run_script(replaced, "ip link set eth0 up")
     wait_until(lambda: not read_process_state(pid), "the worker of the replaced machine exits")
-    with raise_as_bug():
-        assert count_worker_losses() == loss_count
+    assert count_worker_losses() == loss_count
 
 
 def test_a_name_that_leads_to_another_host_stops_no_process(start_machines):

@@ -5,10 +5,7 @@ from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import ingest_rows, start_ingest
 from test_catalog_recovery import CONTROL_PLANE, list_worker_ids, start_processes
 from test_rollback_witnesses import TABLES, start_loaded_cluster
-from test_rolling_upgrade import NEW, restart_processes
 from test_witness_quorum import kill_simultaneously, restore_snapshots, take_snapshots
-
-SUM_JOB = {"name": "sum", "kind": "totals", "dataset": "t", "sum": ["value"]}
 
 
 @mark_open_bug("the started disks equal those of a plain restart")
@@ -32,13 +29,3 @@ def test_two_of_nine_machines_take_ingests_after_a_sudden_failure(start_cluster)
     result = try_finish_command(start_ingest(cluster, "t", TABLES[1]), 25)
     with raise_as_bug():
         assert result.returncode == 0, result.stdout + result.stderr
-
-
-@mark_open_bug("the wait for a replica on the leader's version has no timeout")
-def test_a_job_ends_while_only_the_leader_is_upgraded(start_cluster):
-    cluster = start_loaded_cluster(start_cluster, 3)
-    restart_processes(cluster, ["coordinator-0"], NEW)
-    process = cluster.start_command("run", cluster.write_json({"stall_timeout_seconds": 2, "jobs": [SUM_JOB]}))
-    result = try_finish_command(process, 15)
-    with raise_as_bug():
-        assert result.returncode >= 0, result.stderr

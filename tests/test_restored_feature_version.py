@@ -1,7 +1,8 @@
 """A restore lowers the feature version, whichever clients still run. A recovery keeps it."""
 
 from support.cluster import TERCET_PROGRAM, wait_until
-from support.storage import generate_rows, ingest_rows
+from support.failpoint_gate import FailpointGate
+from support.storage import assert_dataset_equals, generate_rows, ingest_rows, start_ingest
 from test_open_operations_finds import copy_directory, restore_directory
 
 NEXT_PROGRAM = TERCET_PROGRAM.parents[1] / "next/bin/tercet"
@@ -57,3 +58,25 @@ def test_a_cluster_of_one_machine_is_finalized(start_cluster):
     cluster.program = NEXT_PROGRAM
     cluster.run_command("cluster", "up")
     assert cluster.run_json("cluster", "finalize")["is_changed"]
+
+
+def test_a_segment_from_before_the_restore_does_not_finalize_the_cluster(start_cluster):
+    cluster = start_cluster()
+    ingest_rows(cluster, "t", table := generate_rows(100, 0))
+    cluster.stop_cluster()
+    copy_directory(cluster.cluster_directory, backup_directory := cluster.create_path())
+    cluster.program = NEXT_PROGRAM
+    cluster.run_command("cluster", "up")
+    cluster.run_command("cluster", "finalize")
+    write_gate, renewal_gate = (FailpointGate(cluster, f"ingest.before_{step}") for step in ("chunk", "renewal"))
+    start_ingest(cluster, "t", generate_rows(100, 1))
+    write_gate.wait_for_thread()
+    renewal_gate.wait_for_thread()
+    cluster.stop_cluster()
+    restore_directory(backup_directory, cluster.cluster_directory)
+    cluster.run_command("cluster", "up")
+    failpoint_path = cluster.set_failpoint("segment.after_sync", "once enable")
+    write_gate.release_thread()
+    cluster.wait_for_failpoint(failpoint_path)
+    assert_dataset_equals(cluster, "t", [table])
+    assert cluster.get_status()["is_finalized"] is False

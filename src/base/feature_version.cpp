@@ -11,6 +11,7 @@ namespace {
 
 std::atomic<FeatureVersion> cluster_feature_version = kMinRunningFeatureVersion;
 thread_local bool is_decoding_client_messages = false;
+thread_local bool is_version_unobserved = false;
 
 }  // namespace
 
@@ -18,11 +19,16 @@ ClientMessageScope::ClientMessageScope() { is_decoding_client_messages = true; }
 
 ClientMessageScope::~ClientMessageScope() { is_decoding_client_messages = false; }
 
+UnobservedVersionScope::UnobservedVersionScope() { is_version_unobserved = true; }
+
+UnobservedVersionScope::~UnobservedVersionScope() { is_version_unobserved = false; }
+
 void forget_cluster_feature_version() { cluster_feature_version = kMinRunningFeatureVersion; }
 
 FeatureVersion get_cluster_feature_version() { return cluster_feature_version; }
 
 void observe_cluster_feature_version(FeatureVersion version) {
+  if (is_version_unobserved) return;
   FeatureVersion known_version = cluster_feature_version;
   if (is_decoding_client_messages && version > known_version) {
     throw_error(ErrorCode::kConflict,

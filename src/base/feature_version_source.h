@@ -13,6 +13,15 @@ class ClientMessageScope {
   ~ClientMessageScope();
 };
 
+// The same for a message that servers send too, and so may come first: observe_cluster_feature_version does nothing.
+class UnobservedVersionScope {
+ public:
+  UnobservedVersionScope();
+  UnobservedVersionScope(const UnobservedVersionScope&) = delete;
+  UnobservedVersionScope& operator=(const UnobservedVersionScope&) = delete;
+  ~UnobservedVersionScope();
+};
+
 // Makes a client learn the version again, as at its start. No request may be in progress.
 void forget_cluster_feature_version();
 

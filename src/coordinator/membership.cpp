@@ -8,6 +8,7 @@ namespace tercet {
 namespace {
 
 constexpr std::string_view kKeyPrefix = "workers/v1/";
+constexpr size_t kMaxReplacedIncarnationCount = 16;
 
 // Converts between StoredWorker and WorkerDescription.
 template <class Output>
@@ -97,9 +98,21 @@ std::set<WorkerId> Membership::list_removed_workers() const {
   return removed_ids_;
 }
 
-void Membership::check_admission(WorkerId id) const {
+void Membership::check_admission(WorkerId id, uint64_t incarnation) const {
   const std::scoped_lock lock(mutex_);
   check_not_removed(removed_ids_, id);
+  check_not_replaced(id, incarnation);
+}
+
+// A late heartbeat of a dead process can replace its successor, so the refusal ends when the current one is down.
+void Membership::check_not_replaced(WorkerId id, uint64_t incarnation) const {
+  const auto entry = entries_.find(id);
+  const auto replaced = replaced_incarnations_.find(id);
+  if (entry == entries_.end() || entry->second.state == WorkerState::kDown ||
+      entry->second.description.incarnation == incarnation || replaced == replaced_incarnations_.end() ||
+      !std::ranges::contains(replaced->second, incarnation))
+    return;
+  throw_error(ErrorCode::kUnavailable, "another process has replaced incarnation={:016x} of worker {}", incarnation, id);
 }
 
 void Membership::set_state(WorkerInfo& entry, WorkerState state) {
@@ -178,6 +191,7 @@ void Membership::forget_unconfigured_workers() {
 uint64_t Membership::record_heartbeat(const WorkerDescription& description, const WorkerLoad& load) {
   const std::scoped_lock lock(mutex_);
   check_not_removed(removed_ids_, description.id);
+  check_not_replaced(description.id, description.incarnation);
   if (description.feature_version < get_cluster_feature_version()) {
     throw_error(ErrorCode::kConflict,
                 "{} has version={}, but the cluster was finalized with feature_version={}; upgrade it",
@@ -192,6 +206,9 @@ uint64_t Membership::record_heartbeat(const WorkerDescription& description, cons
   }
   entry.is_draining |= unconfigured_ids_.contains(description.id);
   if (entry.description.incarnation != description.incarnation) {
+    std::vector<uint64_t>& replaced = replaced_incarnations_[description.id];
+    if (replaced.size() == kMaxReplacedIncarnationCount) replaced.erase(replaced.begin());
+    replaced.push_back(entry.description.incarnation);
     set_state(entry, WorkerState::kDown);
     entry.description = description;
     changed_ids_.insert(description.id);

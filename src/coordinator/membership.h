@@ -51,8 +51,8 @@ class Membership {
   // Counts the members that have sent this leader a heartbeat.
   uint32_t count_contacted_workers() const;
   std::set<WorkerId> list_removed_workers() const;
-  // Throws kConflict if the worker was removed.
-  void check_admission(WorkerId id) const;
+  // Throws kConflict if the worker was removed, and kUnavailable while a process that has replaced `incarnation` runs.
+  void check_admission(WorkerId id, uint64_t incarnation) const;
 
   // Makes this incarnation kUp, now or at its next heartbeat.
   void mark_reconciled(WorkerId id, uint64_t incarnation);
@@ -83,6 +83,7 @@ class Membership {
 
  private:
   void set_state(WorkerInfo& entry, WorkerState state);
+  void check_not_replaced(WorkerId id, uint64_t incarnation) const;
   void erase_entry(WorkerId id);
   void update_down_durations();
 
@@ -91,6 +92,7 @@ class Membership {
   mutable std::mutex mutex_;
   std::map<WorkerId, WorkerInfo> entries_;
   std::map<WorkerId, uint64_t> reconciled_incarnations_;
+  std::map<WorkerId, std::vector<uint64_t>> replaced_incarnations_;  // The latest ones, oldest first.
   std::set<WorkerId> contacted_ids_;
   std::set<WorkerId> unconfigured_ids_;
   std::set<WorkerId> removed_ids_;

@@ -3,6 +3,7 @@
 #include <map>
 #include <shared_mutex>
 
+#include "base/feature_version_source.h"
 #include "rpc/access_control.h"
 #include "rpc/listener.h"
 #include "rpc/permissions.h"
@@ -346,6 +347,13 @@ std::string RpcServer::get_address() const { return state_->listener.get_address
 void RpcServer::add_encoded_handler(std::string_view method, HandlerKind kind,
                                     std::function<void(ByteSpan, ByteSpan, Responder)> handler) {
   if (state_->context.options.access) report_missing_permission(method);
+  // Clients may call these methods. Only an exporter, which does not poll the leader, learns the version from them.
+  if (is_permitted(Role::kAdmin, method) && !method.starts_with("export.")) {
+    handler = [handle_request = std::move(handler)](ByteSpan message, ByteSpan payload, Responder responder) {
+      const UnobservedVersionScope scope;
+      handle_request(message, payload, std::move(responder));
+    };
+  }
   const std::scoped_lock lock(state_->context.mutex);
   state_->context.handlers.insert_or_assign(std::string(method), std::make_shared<Handler>(kind, std::move(handler)));
 }

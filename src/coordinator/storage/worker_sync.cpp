@@ -47,7 +47,7 @@ WorkerSync::~WorkerSync() {
 void WorkerSync::handle_request(const SyncStorageRequest& request, const Responder& responder) {
   store_.check_epoch(request.epoch);
   const Lock lock = catalog_.acquire_lock();
-  membership_.check_admission(request.worker);
+  membership_.check_admission(request.worker, request.incarnation);
   StorageWorker& worker = replicas_.get_worker(request.worker);
   Session& session = sessions_[request.worker];
   if (worker.incarnation != request.incarnation) {

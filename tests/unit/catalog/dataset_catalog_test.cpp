@@ -5,6 +5,8 @@
 #include <random>
 #include <ranges>
 
+#include "catalog/message_compression.h"
+
 namespace tercet {
 namespace {
 
@@ -224,6 +226,29 @@ TEST(DatasetUploadTest, SegmentSizeAdaptsToTheDataset) {
   EXPECT_NEAR(count_segments_per_worker(16 * 8192), 1, 0.01);
   EXPECT_NEAR(count_segments_per_worker(100'000'000), 20, 0.5);
   EXPECT_EQ(choose_segment_row_count(30'000'000'000'000, 1000), 1 << 21);
+}
+
+TEST(DatasetCatalogTest, BatchArchivesAreReplacedRemovedAndCheckpointed) {
+  History history;
+  for (const SetBatchArchive change : {SetBatchArchive{9, 1}, {3, 5}, {6, 7}, {9, 11}, {3, 0}, {4, 0}})
+    history.append_change(change);
+  Bytes checkpoint;
+  append_checkpoint(checkpoint, replay_history(history.stream));
+  const DatasetCatalog catalog = replay_history(checkpoint);
+  EXPECT_EQ(catalog.batch_archives.size(), 2);
+  EXPECT_EQ(catalog.find_batch_archive(3), 0);
+  EXPECT_EQ(catalog.find_batch_archive(6), 7);
+  EXPECT_EQ(catalog.find_batch_archive(9), 11);
+}
+
+TEST(DatasetCatalogTest, ACheckpointOfVersion7WithoutBatchArchivesIsRead) {
+  History history;
+  history.commit_segment(1);
+  Bytes body = encode_for_version(history.catalog, 7);
+  body.resize(body.size() - encode_message(history.catalog.batch_archives).size());
+  Bytes checkpoint;
+  append_commit_record(checkpoint, history.catalog.position, compress_message(body), 7);
+  EXPECT_EQ(encode_message(replay_history(checkpoint)), encode_message(history.catalog));
 }
 
 }  // namespace
