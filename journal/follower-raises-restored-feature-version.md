@@ -14,5 +14,7 @@ that version on to the workers, although its catalog has the earlier one.
 
 **Test.** `test_restored_feature_version.py` failed without the fix. It now also requires that the follower stores every file.
 
-**Not covered, by reading.** Workers and exporters still learn from any message. A client that retries a segment's write or a part's read from before the stop
-until after the restore can raise theirs, and so the leader's.
+**Other servers.** A segment that a client wrote across the restore raised its worker's version, and so the leader's. Workers, coordinators and etcd supervisors
+now learn nothing from the RPC methods that clients may call. `a_segment_from_before_the_restore_does_not_finalize_the_cluster` failed without that.
+
+**Not covered, by reading.** An exporter still learns from a client's request.

@@ -15,10 +15,13 @@ the test then saw the replacement exit. Probes now bypass that cache, and any co
 
 **Cost.** Three short connections per process and check. A start waits up to 1 s for each silent coordinator.
 
-**Not covered.** A machine that returns without restarting can displace its replacement until its next check.
+**Between two checks.** A machine that returned without restarting displaced its replacement until its next check. The leader now remembers each worker's
+last 16 replaced incarnations, and refuses them while the current one is not down. A late heartbeat of a dead process can so delay its successor by one heartbeat timeout.
+
+**Not covered.** A leader that began after the replacement does not know the old incarnation. etcd members have no such check.
 [A replacement that is down](replaced-host-runs-without-replacement.md) was covered later.
 
 **Test.** `test_a_replaced_host_that_returns_stops`. It replaces the original script, which expects `cluster up` to
 succeed on the old machine.
 
-`a_replaced_host_that_reconnects_does_not_displace_its_replacement` is an expected failure for the displacement between two checks.
+`a_replaced_host_that_reconnects_does_not_displace_its_replacement` failed without the second fix.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from support.cluster import Cluster, wait_until
 from support.commands import try_command
+from support.failpoint_gate import FailpointGate
 from support.storage import (
     assert_dataset_equals,
     build_sort_job,
@@ -143,6 +144,30 @@ def test_an_interrupted_restoration_continues(start_cluster):
     cluster.run_command("cluster", "recover")
     assert list_batch_ids(cluster) == run_ids
     for run_id in run_ids:
+        assert_output_equals(cluster, run_id, TABLES[:1])
+
+
+@pytest.mark.parametrize("do_workers_return", [True, False])
+def test_an_outage_during_the_restoration_loses_no_batch_without_consent(start_cluster, do_workers_return):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    run_named_batch(cluster, "first")
+    run_named_batch(cluster, "second")
+    wait_until(lambda: len(list_archives(cluster)) == 6, "each worker has both archives")
+    erase_control_plane(cluster)
+    for path in list_archives(cluster, "worker-0"):
+        path.unlink()
+    gate = FailpointGate(cluster, "recover.after_batch")
+    process = cluster.start_command("cluster", "recover", "--force")
+    gate.wait_for_thread()
+    cluster.get_status()
+    kill_workers(cluster, list_worker_ids([1, 2]))
+    gate.release_thread()
+    assert "2 workers that are down" in cluster.finish_command(process, expected_status=1).stderr
+    if do_workers_return:
+        cluster.run_command("cluster", "up")
+    report = cluster.run_json("cluster", "recover", "--force")
+    assert (report["batch_count"], report["lost_batch_count"]) == ((2, 0) if do_workers_return else (1, 1))
+    for run_id in list_batch_ids(cluster):
         assert_output_equals(cluster, run_id, TABLES[:1])
 
 

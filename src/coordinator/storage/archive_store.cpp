@@ -274,7 +274,6 @@ void ArchiveStore::read_archives(std::span<const uint64_t> skipped_hashes,
   std::erase_if(unread_archives,
                 [&](const auto& archive) { return std::ranges::binary_search(skipped_hashes, archive.content_hash); });
   if (unread_archives.empty()) return;
-  if (replicas_.is_inventory_pending()) throw Error(ErrorCode::kUnavailable, "workers have yet to report");
   std::vector<Peer> peers = list_peers(/*are_recorders=*/true);
   peers.append_range(list_peers(/*are_recorders=*/false));
   lock.unlock();
@@ -300,8 +299,16 @@ void ArchiveStore::read_archives(std::span<const uint64_t> skipped_hashes,
   lock.lock();
   catalog_.check_serving();
   if (catalog_.get_catalog().position.generation != generation) return;
+  BatchRestoration& restoration = catalog_.get_restoration();
+  restoration.missing_workers.clear();
+  for (const WorkerId id : catalog_.get_catalog().members | std::views::keys) {
+    const bool is_required = !restoration.required_workers || restoration.required_workers->contains(id);
+    if (is_required && !std::ranges::contains(peers, id, &Peer::id)) restoration.missing_workers.insert(id);
+  }
+  if (!restoration.missing_workers.empty())
+    throw Error(ErrorCode::kUnavailable, "workers that are down may have the remaining batch archives");
   for (const SetBatchArchive& archive : unread_archives) catalog_.append_change(SetBatchArchive{archive.batch_id_hash});
-  catalog_.add_lost_batches(unread_archives.size());
+  restoration.lost_batch_count += unread_archives.size();
   spdlog::warn("batches_lost count={}", unread_archives.size());
   catalog_.wait_until_durable(lock);
 }

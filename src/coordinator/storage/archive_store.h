@@ -38,7 +38,7 @@ class ArchiveStore {
   void finish_repair(const Inventory& inventory);
 
   // Passes each archive that is not in `skipped_hashes`, which ascend, to `consume`. Removes those without an intact
-  // copy on a running worker.
+  // copy, or throws kUnavailable while a worker that may have one is down; see BatchRestoration.
   void read_archives(std::span<const uint64_t> skipped_hashes, const std::function<void(ByteSpan)>& consume);
 
  private:

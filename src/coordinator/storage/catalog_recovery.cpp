@@ -164,6 +164,29 @@ bool CatalogRecovery::is_superseded(Lock& lock, const DatasetCatalog& copy, cons
                       : "stop " + join_worker_names(holders));
 }
 
+void CatalogRecovery::require_running_workers() {
+  BatchRestoration& restoration = catalog_.get_restoration();
+  restoration.required_workers.emplace();
+  restoration.missing_workers.clear();
+  reported_missing_workers_.clear();
+  for (const auto& [id, worker] : replicas_.get_workers()) {
+    if (!replicas_.is_down_for(worker, 0s)) restoration.required_workers->insert(id);
+  }
+}
+
+// `--force` of the same command was meant for the workers that were down at its start.
+void CatalogRecovery::check_archive_holders(bool is_forced) {
+  const std::set<WorkerId>& ids = catalog_.get_restoration().missing_workers;
+  const auto is_down = [&](WorkerId id) { return replicas_.is_down_for(replicas_.get_worker(id), kWorkerTimeout); };
+  if (ids.empty() || !std::ranges::all_of(ids, is_down)) return;
+  if (is_forced && std::ranges::includes(reported_missing_workers_, ids)) return require_running_workers();
+  reported_missing_workers_ = ids;
+  throw_error(ErrorCode::kConflict,
+              "the catalog is rebuilt, but {} workers that are down, such as worker-{}, may hold batches that remain to "
+              "be restored; start them, or repeat the command with --force to give those up",
+              ids.size(), *ids.begin());
+}
+
 void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
   // Where the two histories differ, the workers' is the one that was acknowledged.
   std::vector<std::pair<HistoryPosition, WorkerDescription>> sources;
@@ -211,6 +234,7 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
       std::max(get_cluster_feature_version(), choose_initial_feature_version(catalog.feature_version));
   if (catalog.feature_version < version) apply_change(RaiseFeatureVersion{version});
   evaluate_failpoint("recover.before_write");
+  require_running_workers();
   catalog_.install_catalog(lock, std::move(catalog));
   was_rebuilt_ = true;
   spdlog::info("catalog_recovered sequence={}", catalog_.get_catalog().position.sequence);
@@ -248,6 +272,7 @@ Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
     throw Error(ErrorCode::kConflict, reason);
   }
   if (!catalog_.are_batches_current()) {
+    check_archive_holders(is_forced);
     start_time_ = start_time;
     return unfinished;
   }
@@ -259,7 +284,7 @@ Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
           {"dataset_count",
            std::ranges::count(catalog.datasets | std::views::values, kNeverRemoved, &Dataset::dropped_sequence)},
           {"batch_count", catalog.batch_archives.size()},
-          {"lost_batch_count", catalog_.take_lost_batch_count()},
+          {"lost_batch_count", std::exchange(catalog_.get_restoration().lost_batch_count, 0)},
           {"unavailable_segment_count", replicas_.count_segments(GroupHealth::kLost)}};
 }
 

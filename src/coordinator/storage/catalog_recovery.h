@@ -22,6 +22,9 @@ class CatalogRecovery {
   // Returns nothing if the recorder's copy has no intact checkpoint.
   std::optional<DatasetCatalog> read_catalog(const WorkerDescription& recorder);
   void rebuild_catalog(Lock& lock, bool is_forced);
+  void require_running_workers();
+  // Throws kConflict if the restoration of the batches waits for workers. A forced request after that gives them up.
+  void check_archive_holders(bool is_forced);
 
   CatalogService& catalog_;
   ReplicaMap& replicas_;
@@ -29,6 +32,7 @@ class CatalogRecovery {
   std::mutex mutex_;
   std::optional<Clock::time_point> start_time_;
   bool was_rebuilt_ = false;
+  std::set<WorkerId> reported_missing_workers_;  // By check_archive_holders.
   std::set<std::string> damaged_recorders_;  // Since the last report.
 };
 

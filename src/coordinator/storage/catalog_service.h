@@ -14,6 +14,14 @@ inline constexpr Duration kRequestWaitTime = 1500ms;
 // a catalog from before kMinRunningFeatureVersion, so its migration needs no `cluster finalize`.
 FeatureVersion choose_initial_feature_version(FeatureVersion stored_version);
 
+// What `cluster recover` and the restoration of the batches tell each other.
+struct BatchRestoration {
+  // An archive is lost only if none of these workers has it. By default they are all members.
+  std::optional<std::set<WorkerId>> required_workers;
+  std::set<WorkerId> missing_workers;  // Those of them that the last attempt needed, but which were down.
+  size_t lost_batch_count = 0;
+};
+
 // The leader's catalog: whether its history can be trusted, and how far it is durable in etcd and recorded on the
 // workers. It keeps `replicas` informed of the groups that the catalog references.
 //
@@ -72,9 +80,7 @@ class CatalogService {
   bool are_batches_current() const { return batch_generation_ == get_catalog().position.generation; }
   // Throws as check_serving, or kUnavailable if they are outdated.
   void check_batches_current() const;
-  // These two count the batches that a restoration has found no archive for.
-  void add_lost_batches(size_t count) { lost_batch_count_ += count; }
-  size_t take_lost_batch_count() { return std::exchange(lost_batch_count_, 0); }
+  BatchRestoration& get_restoration() { return restoration_; }
 
   // These five are for `cluster recover`.
   // Reads the workers' names from the configuration file, which can change while this process runs.
@@ -115,7 +121,7 @@ class CatalogService {
   uint64_t raise_index_ = 0;  // Of the change by try_finalize_new_cluster.
   Clock::time_point witness_time_;  // When `witnessed_index_` last advanced, or was last not awaited.
   std::optional<uint64_t> batch_generation_;
-  size_t lost_batch_count_ = 0;
+  BatchRestoration restoration_;
   bool was_seed_awaited_ = false;
   bool is_history_confirmed_ = false;
   bool is_history_accepted_ = false;
