@@ -294,3 +294,21 @@ def test_the_underline_of_a_header_is_no_record(text, expected_rows):
 
 def test_dashes_that_underline_no_header_are_values():
     assert read_rows('host,site\n-,---\n"----","----"\nweb,paris\n') == ["-,---", "----,----", "web,paris"]
+
+
+def test_the_date_order_applies_to_dates_without_a_year():
+    text = "time,n\n05/01 10:00:00,1\n"
+    assert "--date-order" in read_error(text, "--year=2026")
+    argus_text = "StartTime,SrcAddr,DstAddr,TotBytes\n05/01 10:00:00,10.0.0.1,10.0.0.2,1\n"
+    for content, options, date in [
+        (text, ["--date-order=dmy"], "2026-01-05"),
+        (text, ["--date-order=mdy"], "2026-05-01"),
+        (argus_text, ["--date-order=dmy"], "2026-01-05"),
+        (argus_text, [], "2026-05-01"),
+    ]:
+        assert read_rows(content, "--year=2026", "--timezone=UTC", *options)[0].startswith(date)
+
+
+@pytest.mark.parametrize("name", ["NULL", "null", "#N/A", "<NA>"])
+def test_the_null_of_a_database_or_spreadsheet_is_no_device(name):
+    assert read_rows(f"src_device,dst_device\nsw1,{name}\nsw2,{name}\nNA,EU\n") == ["NA,EU"]

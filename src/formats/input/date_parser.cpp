@@ -48,7 +48,8 @@ constexpr auto kDateFormats = std::to_array<DateFormat>({
     {"%Y %b %d"},
     {"%a, %d %b %Y"},
     {"%a, %b %d, %Y"},
-    {.pattern = "%m/%d", .has_year = false},  // Argus.
+    {.pattern = "%d/%m", .order = kDayFirst, .has_year = false},
+    {.pattern = "%m/%d", .order = kMonthFirst, .has_year = false},
 });
 
 // Parses what follows a date: nothing, or a 12- or 24-hour time. Returns it as a time on 1970-01-01.
@@ -109,10 +110,13 @@ std::optional<ParsedTime> DateParser::parse_time(std::string_view text) {
   const bool has_last_date = !last_date_text_.empty() && text.starts_with(last_date_text_);
   std::optional<ParsedTime> time = has_last_date ? parse_clock(text.substr(last_date_text_.size())) : std::nullopt;
   if (!time) {
-    const auto match = match_date(text, options_.date_order);
+    std::optional<DateOrder> order = options_.date_order;
+    auto match = match_date(text, order);
+    if (match && !match->format->has_year && !order && options_.has_argus_dates)
+      match = match_date(text, order = kMonthFirst);
     if (!match) return std::nullopt;
     const auto& [format, date, size] = *match;
-    if (format->order && !format->is_conventional && !options_.date_order) {
+    if (format->order && !format->is_conventional && !order) {
       check_input(!std::string_view(format->pattern).contains('.'),
                   "a date with points has its day first, unless you pass --date-order mdy");
       const auto other_match = match_date(text, kMonthFirst);

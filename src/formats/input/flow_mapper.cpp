@@ -96,6 +96,7 @@ class FlowMapper final : public RecordMapper {
     is_field_selected_ = table.is_field_selected;
     value_options = resolve_value_options(options, format.has_utc_times);
     if (!value_options.date_order) value_options.date_order = format.date_order;
+    value_options.has_argus_dates = format.port_layout == PortLayout::kArgus;
     value_options.infers_time_unit = true;
     table.requires_line_end = true;
     table.read_trailer_line = [this](std::span<const std::string_view> values) { return trailer_.read_line(values); };

@@ -14,7 +14,7 @@ namespace tercet {
 namespace {
 
 // What a neighbor table has for a port without a neighbor. A CSV export adds the apostrophe.
-constexpr WordList kAbsentDeviceNames = {"", "-", "--", "'-", "'--", "n/a", "\\N"};
+constexpr WordList kAbsentDeviceNames = {"", "-", "--", "'-", "'--", "n/a", "\\N", "NULL", "#N/A", "<NA>"};
 constexpr size_t kMaxAbsentNameSize = std::ranges::max(kAbsentDeviceNames, {}, &std::string_view::size).size();
 
 // Names after normalize_name. The first kind of field is an up/down field whatever its values, and the second may be.

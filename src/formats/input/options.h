@@ -22,6 +22,7 @@ struct ValueOptions {
   std::optional<DateOrder> date_order;               // For dates such as 01/02/2024.
   std::optional<int> year;                           // For dates without one.
   bool has_decimal_comma = false;
+  bool has_argus_dates = false;   // Without date_order, a date without a year has its month first.
   bool infers_time_unit = false;  // From a time's magnitude, without a time_unit. A flow's time is recent.
 };
 
