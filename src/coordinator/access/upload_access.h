@@ -2,6 +2,7 @@
 // returns proves its ownership to any leader, also once it has expired for the workers.
 #pragma once
 
+#include "base/hash.h"
 #include "catalog/dataset_upload.h"
 #include "rpc/audit_log.h"
 #include "rpc/signing_key.h"
@@ -17,6 +18,9 @@ Request::Response serve_upload_request(const SigningKey& key, const Caller& call
     if (!request.conditions.replaced_ingest_id.empty() && !caller.is_administrator())
       deny_request(caller.token_name, "dataset.replace-ingest", request.ingest.dataset, "it needs the role admin");
   }
+  // Each token has its own follower IDs.
+  if constexpr (std::same_as<Request, ReportFollowerRequest>)
+    request.follower_id = hash_bytes(view_bytes(caller.token_name), request.follower_id);
   UploadId upload = 0;
   if constexpr (requires { request.upload; }) {
     upload = request.upload;
