@@ -14,6 +14,7 @@ import random
 import re
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -51,7 +52,7 @@ class LogDirectory:
         return self.spool.directory / f"old-{next(self.counter)}{suffix}"
 
     def read_files(self):
-        return {path: read_file_values(path) for path in sorted(self.spool.directory.iterdir()) if path.is_file()}
+        return {path: read_file_values(path) for path in sorted(self.spool.directory.glob("[!_]*"))}
 
     def change_files(self):
         log_path = self.generator.choice(self.log_paths)
@@ -122,12 +123,13 @@ class SpoolModel:
     def ingest_file(self, path, *options):
         return self.cluster.run_json("ingest", self.spool.dataset, path, *options)["batch_id"]
 
-    def run_cron_job(self, host):
+    def run_cron_job(self, host, *options):
         """Return the receipt and the errors by path. A refused file is hidden."""
         errors = {}
         while True:
             if host.spool is self.spool:
-                process = self.cluster.finish_command(self.spool.start_ingest("--skip-stored"), expected_status=None)
+                process = self.spool.start_ingest("--skip-stored", *options)
+                process = self.cluster.finish_command(process, expected_status=None)
             else:
                 process = ingest_on_host(self.spool, "other", host.spool.directory, "--skip-stored", "--json")
             if "error" not in (result := json.loads(process.stdout)):
@@ -140,12 +142,24 @@ class SpoolModel:
         (path.parent / "_hidden").mkdir(exist_ok=True)
         return path.parent / "_hidden" / path.name
 
+    def kill_follower(self):
+        """It may have committed before its SIGKILL."""
+        follower = self.spool.start_ingest("--follow", "--interval", 0.1)
+        time.sleep(self.generator.uniform(0.1, 0.4))
+        follower.kill()
+        self.cluster.finish_command(follower, expected_status=None)
+
     def run_follower(self):
+        """Require the refusals of --skip-stored. The model derives the dataset from them."""
+        _, expected_errors = self.run_cron_job(self.hosts[0], "--dry-run")
+        for path in expected_errors:
+            self.get_hidden_path(path).rename(path)
         follower = self.spool.start_ingest("--follow", "--interval", 0.1)
         receipt = json.loads(read_first_line(follower.stdout))
         lines = stop_follower(self.spool, follower).stderr.splitlines()
         messages = [line.partition("bad file: ")[2] for line in lines if "bad file: " in line]
         errors = {Path(message.split()[0]): message for message in messages}
+        assert errors.keys() == expected_errors.keys()
         for path in errors:
             path.rename(self.get_hidden_path(path))
         return receipt, errors
@@ -166,8 +180,10 @@ class SpoolModel:
         return False
 
     def ingest_files(self, host):
-        host.spool.write_file(host.make_path().name, [next(self.counter)])  # Each ingest then has a receipt.
         is_local = host.spool is self.spool
+        if has_killed_follower := is_local and self.generator.random() < 0.1:
+            self.kill_follower()
+        host.spool.write_file(host.make_path().name, [next(self.counter)])  # Each ingest then has a receipt.
         if is_local and self.generator.random() < 0.1:
             self.cluster.set_failpoint("ingest.before_commit", "once crash")
             self.cluster.finish_command(self.spool.start_ingest("--skip-stored"), expected_status=None)
@@ -183,6 +199,8 @@ class SpoolModel:
                 assert not self.dataset.list_removed_indexes(values), f"{path} has lost rows"
                 new_values |= added_values
         self.dataset.add_batch(receipt["batch_id"], new_values)
+        if has_killed_follower:  # The model does not know which batch has which values.
+            del self.dataset.batches[receipt["batch_id"]]
         self.check_counts()
         for path in errors:
             hidden_path = self.get_hidden_path(path)
@@ -232,6 +250,27 @@ class SpoolModel:
         retract_files(self.spool, {next(self.counter): part for part in parts}, "--batch-id", batch_id)
         self.dataset.add_batch(batch_id, values, sign=-1)
 
+    def retract_file_among_others(self):
+        """Retract a file and a much larger one in one file."""
+        path, values = self.choose_file()
+        if path is None or any(self.dataset.counts[value] != 1 for value in values):
+            return
+        other_values = list(itertools.islice(self.counter, 2000))
+        self.store_whole_file(self.spool.write_file(f"_{other_values[0]}.csv", other_values))
+        print(path, len(values), batch_id := f"retraction-{next(self.counter)}")
+        retract_files(self.spool, {batch_id: values + other_values}, "--batch-id", batch_id)
+        self.dataset.add_batch(batch_id, values + other_values, sign=-1)
+
+    def store_and_retract_other_file(self):
+        """The other file shares a row with a log, and has more rows. Neither batch is undone."""
+        path, values = self.choose_file()
+        if path is None:
+            return
+        other_values = [*itertools.islice(self.counter, len(values)), self.generator.choice(values)]
+        print(path, other_values[-1])
+        self.ingest_file(self.spool.write_file(f"_{other_values[0]}.csv", other_values))
+        retract_files(self.spool, {other_values[0]: other_values[::-1]}, "--batch-id", f"other-{other_values[0]}")
+
     def undo_ingest(self):
         batches = self.dataset.batches
         if batch_ids := [batch_id for batch_id in batches if self.dataset.can_remove(batches[batch_id])]:
@@ -240,15 +279,16 @@ class SpoolModel:
             self.dataset.remove_batch(batch_id)
 
     def correct_file(self):
-        """Store a new log in a batch of its own, edit a row, and replace the batch, as the error advises."""
+        """Store a new log in a batch of its own, edit most rows, and replace the batch, as the error advises."""
         path = self.hosts[0].log_paths[0]
         if path.exists():
             path.rename(self.hosts[0].make_path())
-        values = list(itertools.islice(self.counter, 4))
-        batch_id = self.ingest_file(self.spool.write_file(path.name, values[:3]))
-        self.dataset.add_batch(batch_id, values[:3])
-        values[self.generator.randrange(3)] = values[3]
-        self.spool.write_file(path.name, values[:3])
+        row_count, kept_count = self.generator.choice([(3, 2), (90, 1), (400, 60)])
+        values = list(itertools.islice(self.counter, row_count))
+        batch_id = self.ingest_file(self.spool.write_file(path.name, values))
+        self.dataset.add_batch(batch_id, values)
+        kept_values = self.generator.sample(values, kept_count)
+        self.spool.write_file(path.name, [value if value in kept_values else next(self.counter) for value in values])
         error = self.cluster.run_command("ingest", self.spool.dataset, path, "--skip-stored", expected_status=2).stderr
         assert f'--replace "{batch_id}"' in error
         self.dataset.remove_batch(batch_id)
@@ -279,6 +319,8 @@ class SpoolModel:
         weights = {
             self.undo_ingest: 10,
             self.retract_file: 8,
+            self.retract_file_among_others: 3,
+            self.store_and_retract_other_file: 3,
             self.store_duplicate: 8,
             self.correct_file: 2,
             self.add_default_column: 2,
