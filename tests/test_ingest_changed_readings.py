@@ -8,6 +8,7 @@ from support.cluster import wait_until
 from support.commands import try_command, write_text
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_misreads import format_lines
+from test_ingest_skip_stored import Spool
 
 unfinalized_cluster = test_ingest_before_finalize.unfinalized_cluster
 FLOW = {"time_received_ns": 1767571200 * 10**9, "src_addr": "10.0.0.1", "dst_addr": "10.0.0.2", "bytes": 70}
@@ -38,6 +39,24 @@ def test_an_unchanged_file_is_not_stored_again_with_other_values(unfinalized_clu
     options = {"skip": ["--skip-stored"], "replace": ["--batch-id", "new", "--replace", "old"], "undo": []}
     cluster.run_command(*command, *options[remedy])
     assert read_sums() == (1, 10 if remedy == "skip" else 10_000)
+
+
+@pytest.mark.parametrize("options", [[], ["--skip-stored"]], ids=["plain", "skip_stored"])
+@pytest.mark.parametrize("change", ["touch", "rotate"])
+def test_a_touched_or_rotated_file_is_not_stored_again_with_other_values(unfinalized_cluster, change, options):
+    spool = Spool(unfinalized_cluster)
+    path = spool.directory / "log.json"
+    path.write_text(format_lines(FLOW | {"sampling_rate": 1000, "out_bytes": 10}))
+    spool.run_ingest("--keep", "out_bytes", "--no-scale-column", "out_bytes")
+    unfinalized_cluster.run_command("cluster", "finalize")
+    if change == "rotate":
+        path.rename(path.with_name("log-1.json"))
+        path.write_text(format_lines(FLOW | {"sampling_rate": 1000, "out_bytes": 20}))
+    path.touch()
+    assert "is now read with other values, so nothing is stored; omit it" in spool.get_error(*options)
+    if change == "rotate":
+        path.with_name("log-1.json").unlink()
+        assert spool.run_ingest(*options)["record_count"] == 1
 
 
 @mark_open_bug("a file at another path is recognized only by its records")

@@ -1,4 +1,4 @@
-"""The statistics of a dropped column do not exempt the reloaded rows of a skipped Delta Lake file."""
+"""The reloaded rows of a Delta Lake file are not stored again, whatever the log says about them."""
 
 import json
 
@@ -6,7 +6,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from support.commands import try_command
-from test_ingest_delta_history import DeltaTable
+from test_ingest_delta_history import MODES, REFUSAL, DeltaTable
+from test_ingest_table_formats import write_log_file
 
 
 def write_load(table, load_number, values, has_load_statistics=True):
@@ -40,3 +41,41 @@ def test_reloaded_rows_of_a_moved_table_are_stored_once(cluster, has_load_statis
     table.directory = table.directory.rename(cluster.create_path())
     values = reload_rows(table, has_load_statistics)
     assert values in ([1, 2], [1, 2, 3])
+
+
+@MODES
+@pytest.mark.parametrize("difference", ["statistics", "partition", "partition_columns", "expired_deletion"])
+def test_a_reload_that_the_log_does_not_show_is_refused(cluster, difference, options):
+    table = DeltaTable(cluster)
+
+    def write_file(load_number, values):
+        if difference == "statistics":
+            return write_load(table, load_number, values)
+        partitions = {
+            "partition": {"load": str(load_number)},
+            "partition_columns": {"load": "1"} if load_number == 1 else {},
+        }
+        table.write_commit({f"{load_number}.parquet": values}, partitionValues=partitions.get(difference, {}))
+
+    write_file(1, [1, 2])
+    table.store_new(*["--drop", "load"] * (difference != "expired_deletion"))
+    table.write_commit(removed=["1.parquet"])
+    (table.directory / "1.parquet").unlink()
+    if difference == "expired_deletion":
+        write_log_file(table.directory, f"{1:020}.checkpoint.json", [{"protocol": {"minReaderVersion": 1}}])
+        table.expire_commits(2)
+    write_file(2, [2, 1, 3])
+    assert REFUSAL in table.get_error(*options)
+    assert table.read_values() == [1, 2]
+
+
+def test_a_table_appends_the_first_record_of_a_current_or_undone_file(cluster):
+    table = DeltaTable(cluster)
+    table.write_commit({"a": [1, 2]})
+    table.store_new()
+    table.write_commit({"b": [3, 4]})
+    cluster.run_command("dataset", "undo", table.dataset, table.run_ingest("--skip-stored")["batch_id"])
+    table.write_commit(removed=["b"])
+    table.write_commit({"c": [5, 1, 3]})
+    table.store_new()
+    assert table.read_values() == [1, 1, 2, 3, 5]

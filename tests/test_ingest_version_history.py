@@ -1,12 +1,14 @@
 """The earlier versions and the copies of a stored file neither omit nor duplicate the rows of a later file."""
 
 import gzip
+import random
+import subprocess
 
 import pytest
 from support.storage import configure_storage
 from test_ingest import ingest_within_memory_limit
 from test_ingest_retractions import read_net_values, retract_files
-from test_ingest_skip_stored import Spool, forget_ingests
+from test_ingest_skip_stored import FORMATTERS, Spool, forget_ingests
 
 
 @pytest.fixture(scope="module")
@@ -411,3 +413,65 @@ def test_a_grown_log_is_refused_after_a_retraction_that_equals_a_removed_file(sp
     retract_files(spool, {"x": [7, 1, 2, 8, 3]})
     status, _ = try_store_file(spool, "log.csv", [1, 2, 3, 4])
     assert (status, read_net_values(spool)) == (2, [])
+
+
+def test_an_edit_that_keeps_a_fifth_of_the_rows_is_refused(spool):
+    for index in range(40):  # A sample of 14 records misses 4% of such edits, and one of 98 one in a billion.
+        values = range(10_000 * index, 10_000 * index + 1000)
+        path = spool.write_file(f"{index}.csv", values)
+        spool.store_new()
+        kept_values = set(random.Random(index).sample(values[1:-1], 200))
+        spool.write_file(path.name, [value if value in kept_values else value + 5000 for value in values])
+        assert "still has records" in spool.get_error("--skip-stored")
+        path.unlink()
+
+
+def test_an_edit_that_keeps_only_an_early_part_of_a_grown_log_is_refused(spool):
+    for record_count in (50, 60):
+        store_file(spool, "log.csv", range(record_count))
+    assert "still has records" in try_store_file(spool, "log.csv", range(1, 49))[1]
+
+
+@pytest.mark.parametrize("source", ["file", "stdin", "added_column"])
+def test_a_retraction_that_is_much_larger_than_the_files_that_it_cancels_is_noticed(spool, source):
+    for index in range(300):
+        spool.write_file(f"{index}.csv", [10 * index + 1, 10 * index + 2])
+    store_file(spool, "live.csv", [5, 6])
+    if source == "added_column":
+        spool.cluster.run_command("dataset", "add-column", spool.dataset, "site", "--type", "u32", "--default", 0)
+    values = [*range(10_000, 110_000), *(10 * index + offset for index in range(300) for offset in (1, 2))]
+    random.Random(0).shuffle(values)
+    if source == "stdin":
+        command = [spool.cluster.program, "--cluster", spool.cluster.cluster_directory, "ingest", spool.dataset]
+        text = FORMATTERS["csv"](values)
+        subprocess.run([*command, "-", "--retract"], input=text, text=True, env=spool.cluster.environment, check=True)
+    else:
+        retract_files(spool, {"x": values})
+    for index in range(0, 300, 37):
+        values = [10 * index + offset for offset in (1, 2, 3)]
+        assert "undone or retracted" in try_store_file(spool, f"{index}.csv", values)[1]
+        (spool.directory / f"{index}.csv").unlink()
+    spool.write_file("live.csv", [5, 6, 7])
+    assert spool.store_new()[0] == 1
+
+
+def test_a_retraction_among_other_rows_counts_after_a_later_ingest_was_retracted(spool):
+    store_file(spool, "other.csv", [7])
+    store_file(spool, "log.csv", [1, 2])
+    retract_files(spool, {"x": [1, 7, 2]})
+    spool.cluster.run_command("ingest", spool.dataset, spool.directory / "log.csv", "--batch-id", "again")
+    retract_files(spool, {"y": [1, 2]})
+    status, _ = try_store_file(spool, "log.csv", [1, 2, 3])
+    assert (status, read_net_values(spool)) == (2, [])
+
+
+def test_the_remedy_for_an_edited_file_covers_deleted_records(spool):
+    for record_count in (3, 6):
+        store_file(spool, "log.csv", range(record_count))
+    deletion = ["dataset", "delete", spool.dataset, "--where", "n = 1"]
+    spool.cluster.run_command(*deletion)
+    assert "repeat any `dataset delete`" in try_store_file(spool, "log.csv", [0, 2, 3, 4, 5])[1]
+    retract_files(spool, {"x": range(6)})
+    spool.cluster.run_command(*deletion)
+    spool.run_ingest()
+    assert read_net_values(spool) == [0, 2, 3, 4, 5]

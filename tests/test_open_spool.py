@@ -1,12 +1,10 @@
 """Open bugs of the file registry: rows that are stored twice, or not at all."""
 
-import random
-
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import test_ingest_checksum
-from support.commands import read_csv_rows, try_command, write_text
+from support.commands import try_command
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_checksum import SEED, absorb_words
 from test_ingest_skip_stored import Spool
@@ -35,14 +33,13 @@ def check_values(spool, expected_values):
         assert values == sorted(expected_values)
 
 
-@mark_open_bug("only 14 records of a file are remembered")
-def test_an_edited_file_with_few_unchanged_rows_is_not_stored_again(spool):
-    for index in range(30):  # About a quarter of such edits are missed.
-        values = range(10_000 * index, 10_000 * index + 1000)
+@mark_open_bug("only a sample of a file's records is remembered")
+def test_an_edited_file_with_one_unchanged_row_is_not_stored_again(spool):
+    for index in range(5):  # The sample has the row in 1% of the files.
+        values = range(100_000 * index, 100_000 * index + 10_000)
         path = spool.write_file(f"{index}.csv", values)
         assert try_ingest(spool, "--skip-stored", path=path)
-        kept_values = set(random.Random(index).sample(values, 100))
-        spool.write_file(path.name, [value if value in kept_values else value + 5000 for value in values])
+        spool.write_file(path.name, [value if value == values[5001] else value + 50_000 for value in values])
         if try_ingest(spool, "--skip-stored", path=path):
             break
     values = spool.read_values()
@@ -72,19 +69,6 @@ def test_skip_stored_omits_no_record_of_a_new_file(cluster, spool, first_file):
     spool.write_file("tuesday.csv", tuesday)
     if try_ingest(spool, "--skip-stored"):
         check_values(spool, monday + tuesday)
-
-
-@mark_open_bug("a retraction is attributed to files by a sample of its records", is_strict=False)
-def test_a_file_that_a_much_larger_retraction_has_cancelled_is_not_shortened(cluster, spool):
-    spool.write_file("a.csv", [1, 2])
-    spool.store_new()
-    values = [*range(100, 50_000), 1, 2, *range(50_000, 100_000)]
-    assert try_ingest(spool, "--retract", path=write_text(cluster, "n\n" + "".join(f"{value}\n" for value in values)))
-    spool.write_file("a.csv", [1, 2, 3])
-    if try_ingest(spool, "--skip-stored"):
-        rows = read_csv_rows(cluster, "totals", spool.dataset, "--where", "n < 100", "--sum", "n")
-        with raise_as_bug():
-            assert rows == [{"count": "3", "sum_n": "6"}]
 
 
 def read_first_links(cluster):

@@ -28,9 +28,9 @@ def check_values_are_unique(table):
         assert values == sorted(set(values))
 
 
-@mark_open_bug("a column that the dataset lacks exempts a reloaded file")
+@mark_open_bug("a column that the dataset lacks exempts a reloaded file, and only a first record is then compared")
 @pytest.mark.parametrize("is_partition_column", [False, True])
-def test_rows_that_are_reloaded_with_another_load_number_are_stored_once(table, is_partition_column):
+def test_later_rows_that_are_reloaded_with_another_load_number_are_stored_once(table, is_partition_column):
     def write_load(load_number, values):
         name, columns = f"{load_number}.parquet", {"n": values}
         if is_partition_column:
@@ -45,7 +45,7 @@ def test_rows_that_are_reloaded_with_another_load_number_are_stored_once(table, 
     write_load(1, [1, 2])
     table.store_new("--drop", "load")
     table.write_commit(removed=["1.parquet"])
-    write_load(2, [2, 1, 3])
+    write_load(2, [2, 3])
     try_ingest(table, "--skip-stored", "--drop", "load")
     check_values_are_unique(table)
 

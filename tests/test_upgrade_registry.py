@@ -42,7 +42,8 @@ def test_the_files_of_the_previous_release_grow(cluster, state):
             forget_ingests(cluster, dataset)
         status, output = try_store_file(spool, "log.csv", [1, 2, 3, 4])
         assert status == (0 if is_live else 2), dataset
-        if dataset in ("undone", "retracted"):  # These have the same registry entries as a removed duplicate.
+        # These then have the same index as a removed duplicate.
+        if state == "forgotten" and dataset in ("undone", "retracted"):
             assert CONDITIONAL_REMEDY in output
             spool.run_ingest("--batch-id", "whole")
         elif not is_live:
@@ -56,10 +57,13 @@ def test_the_files_of_the_previous_release_grow(cluster, state):
         assert read_net_values(spool) == list(range(1, 8)), dataset
 
 
-def test_the_removal_of_a_duplicate_repeats_no_rows(cluster):
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_the_removal_of_a_duplicate_repeats_no_rows(cluster, is_forgotten):
     cluster.run_command("cluster", "finalize")
     for dataset in ("undone_duplicate", "retracted_duplicate"):
         spool = make_spool(cluster, dataset)
+        if is_forgotten:
+            forget_ingests(cluster, dataset)
         spool.write_file("log.csv", [1, 2, 3, 4])
         assert CONDITIONAL_REMEDY in spool.get_error(), dataset
         assert CONDITIONAL_REMEDY in spool.get_error("--skip-stored"), dataset
@@ -114,11 +118,18 @@ def test_a_log_grows_after_its_duplicate_was_undone(cluster):
         assert status == 0
 
 
-@mark_open_bug("release 0.4.0 kept no log of retractions")
+def test_a_duplicate_whose_id_has_the_form_of_a_generated_one_is_suspected(cluster):
+    assert (
+        CONDITIONAL_REMEDY in try_store_file(make_spool(cluster, "hexadecimal_duplicate"), "log.csv", [1, 2, 3, 4])[1]
+    )
+
+
 def test_a_retraction_in_two_files_is_noticed(cluster):
-    status, _ = try_store_file(make_spool(cluster, "retracted_in_parts"), "log.csv", [1, 2, 3, 4])
-    with raise_as_bug():
-        assert status == 2
+    spool = make_spool(cluster, "retracted_in_parts")
+    assert CONDITIONAL_REMEDY in try_store_file(spool, "log.csv", [1, 2, 3, 4])[1]
+    spool.run_ingest("--batch-id", "whole")
+    store_file(spool, "log.csv", [1, 2, 3, 4, 5])
+    assert read_net_values(spool) == [1, 2, 3, 4, 5]
 
 
 @pytest.mark.parametrize("retractions", [{"x": [1, 2, 3, 4]}, {"x": [1], "y": [2, 3, 4]}], ids=["whole", "parts"])
@@ -147,20 +158,21 @@ def test_only_a_retraction_after_a_correction_before_finalize_refuses_the_log(cl
     assert (status, read_net_values(spool)) == ((2, []) if is_retracted_again else (0, [1, 2, 4, 9])), output
 
 
-@mark_open_bug("release 0.4.0 kept only the last version of a grown file")
-def test_the_undo_of_the_first_part_of_a_log_is_noticed(cluster):
+@pytest.mark.parametrize("has_grown", [False, True])
+def test_the_undo_of_the_first_part_of_a_log_is_noticed(cluster, has_grown):
+    spool = make_spool(cluster, "grown")
+    if has_grown:
+        store_file(spool, "log.csv", [1, 2, 3, 4])
     cluster.run_command("dataset", "undo", "grown", 0)
-    status, _ = try_store_file(make_spool(cluster, "grown"), "log.csv", [1, 2, 3, 4])
-    with raise_as_bug():
-        assert status == 2
+    assert "delete the first" in try_store_file(spool, "log.csv", [1, 2, 3, 4, 5])[1]
+    store_file(spool, "log.csv", [5] if has_grown else [4, 5], "--store-rewritten")
+    assert spool.read_values() == [3, 4, 5]
 
 
 @needs_namespaces
-@mark_open_bug("release 0.4.0 stored no batch ID for the new path of a rotated log")
 def test_a_rotated_log_is_replaced(cluster):
     spool = make_spool(cluster, "rotated")
     spool.write_file("log-1.csv", [1, 9, 3])
     result = ingest_mounted_directory(cluster, spool.directory, "--replace", "first")
-    with raise_as_bug():
-        assert "still has records" not in result.stderr
+    assert "still has records" not in result.stderr
     assert spool.read_values() == [1, 3, 9]

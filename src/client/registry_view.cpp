@@ -5,6 +5,23 @@
 #include "client/ingest_uploader.h"
 
 namespace tercet {
+namespace {
+
+// Passes each page to `consume_page`. Returns false if the leader lacks the route.
+template <class Request>
+bool read_index_pages(ClusterClient& cluster, Request request, const auto& consume_page) try {
+  do {
+    typename Request::Response page = call_upload_route(cluster, request);
+    request.first_hash = page.next_hash;
+    consume_page(page);
+  } while (request.first_hash != 0);
+  return true;
+} catch (const Error& error) {
+  if (error.get_code() != ErrorCode::kNotFound) throw;
+  return false;
+}
+
+}  // namespace
 
 ReadRegistryRequest::Response RegistryView::read_registry(const ReadRegistryRequest& request) {
   ReadRegistryRequest::Response response = call_upload_route(cluster_, request);
@@ -77,6 +94,38 @@ const UntrackedFiles& RegistryView::fetch_untracked_files() {
           {{file.digest.record_count, file.digest.checksum}, {file, ingest->second || file.ingest_id == replaced_id_}});
   }
   return untracked_files;
+}
+
+std::span<const uint64_t> RegistryView::fetch_first_records() {
+  if (first_records_) return *first_records_;
+  std::vector<uint64_t> checksums;
+  read_index_pages(cluster_, ListFirstRecordsRequest{.dataset = dataset_},
+                   [&](const auto& page) { checksums.append_range(page.checksums); });
+  std::ranges::sort(checksums);
+  checksums.resize(checksums.size() - std::ranges::unique(checksums).size());
+  return first_records_.emplace(std::move(checksums));
+}
+
+const IngestListing* RegistryView::fetch_ingests(const std::string& required_ingest_id) {
+  if (ingests_) return &*ingests_;
+  IngestListing listing;
+  std::set<std::string> retraction_ids;
+  bool is_forgotten = false;
+  const ListIngestsRequest request{.dataset = dataset_, .required_ingest_id = required_ingest_id};
+  const bool has_route = read_index_pages(cluster_, request, [&](const auto& page) {
+    is_forgotten = page.is_required_ingest_forgotten;
+    for (const ListedIngest& ingest : page.ingests) listing.ingests[ingest.digest.ordinal] = ingest;
+    listing.files.append_range(page.files);
+    retraction_ids.insert_range(page.retraction_ids);
+  });
+  if (!has_route || is_forgotten) return nullptr;
+  std::erase_if(listing.files, [&](const ListedDigest& file) { return !listing.ingests.contains(file.ordinal); });
+  std::ranges::sort(listing.files);
+  for (const ListedDigest& file : listing.files) listing.file_record_counts[file.ordinal] += file.record_count;
+  for (const ListedIngest& ingest : listing.ingests | std::views::values) {
+    if (!ingest.is_undone && retraction_ids.contains(ingest.id)) listing.retractions.push_back(ingest.digest);
+  }
+  return &ingests_.emplace(std::move(listing));
 }
 
 void RegistryView::release_ingest_id(const std::string& ingest_id) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalog/dataset_upload.h"
+#include "catalog/index_listing.h"
 #include "client/cluster_client.h"
 
 namespace tercet {
@@ -10,6 +11,14 @@ struct UntrackedFile : IngestedFile {
   bool is_undone = false;
 };
 using UntrackedFiles = std::multimap<std::pair<uint64_t, uint64_t>, UntrackedFile>;  // By record count and checksum.
+
+// The result of all pages of ListIngestsRequest.
+struct IngestListing {
+  std::map<uint64_t, ListedIngest> ingests;         // By ordinal.
+  std::vector<ListedDigest> files;                  // Ascending. Each has its ingest in `ingests`.
+  std::map<uint64_t, uint64_t> file_record_counts;  // Their sum, by ordinal.
+  std::vector<ListedDigest> retractions;            // Those of `retraction_ids` that are not undone, the oldest first.
+};
 
 // The entries that a client has read of a dataset's file registry.
 class RegistryView {
@@ -31,6 +40,10 @@ class RegistryView {
   std::map<size_t, IngestedFile> fetch_ingested_files(std::span<const InputFileDigest> digests);
   // Reads the whole index at the first call, if it has such files.
   const UntrackedFiles& fetch_untracked_files();
+  // These two read the whole index once. The first returns the ascending results of ListFirstRecordsRequest. The second
+  // returns null if the leader is of release 0.4.0, and may do so if it has forgotten `required_ingest_id`.
+  std::span<const uint64_t> fetch_first_records();
+  const IngestListing* fetch_ingests(const std::string& required_ingest_id = "");
   // Precedes the commit of a new ingest `ingest_id`. Gives the fetched versions with that ID the one that the leader
   // will return for them; see kUndoneIngestId.
   void release_ingest_id(const std::string& ingest_id);
@@ -54,6 +67,8 @@ class RegistryView {
   std::map<RegistryKey, RegistryMatch> matches_;
   std::map<RegistryKey, std::vector<const RegistryMatch*>> lists_;  // These point into `matches_`.
   std::optional<UntrackedFiles> untracked_files_;
+  std::optional<std::vector<uint64_t>> first_records_;
+  std::optional<IngestListing> ingests_;
   int64_t untracked_commit_time_ = 0;
   bool has_forgotten_ingests_ = false;
 };

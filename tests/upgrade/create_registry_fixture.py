@@ -79,6 +79,9 @@ def fill_cluster(cluster, input_directory):
     path.write_text("n\n1\n2\n3\n")
     cluster.run_command("ingest", "generated_id", path)
     cluster.run_command("ingest", "generated_id", path, "--retract")
+    for batch_id in ("a" * 16, "b" * 16):
+        cluster.run_command("ingest", "hexadecimal_duplicate", path, "--batch-id", batch_id)
+    cluster.run_command("dataset", "undo", "hexadecimal_duplicate", batch_id)
     store_rotated_log(cluster, input_directory / "rotated")
     for index in range(150):  # These cause a checkpoint, so that a later release does not replay the undos.
         cluster.run_command("ingest", "other", path, "--batch-id", index)

@@ -15,10 +15,6 @@
 namespace tercet {
 namespace {
 
-bool has_ingest_id(const FileVersion& version) {
-  return !version.ingest_id.empty() && version.ingest_id != kUndoneIngestId;
-}
-
 // Compares the first record, and the other sampled ones among the first `record_count`.
 bool have_equal_samples(const TrackedFile& file, const FileVersion& version, uint64_t record_count) {
   const FileRecords& records = file.get_records(version.added_column_count);
@@ -107,13 +103,16 @@ std::vector<std::string> list_live_ingest_ids(std::span<const UntrackedPrefix> p
 
 }  // namespace
 
-void compute_prefix_checksums(const TrackedFile& file, const InputOptions& options, PrefixChecksums& checksums) {
+void compute_prefix_checksums(const TrackedFile& file, const InputOptions& options, PrefixChecksums& checksums,
+                              bool is_negated) {
   if (checksums.empty()) return;
   uint64_t record_count = 0;
   uint64_t checksum = 0;
   auto next_prefix = checksums.upper_bound(0);
   read_blocks_in_order(file, options, [&](BlockView& block) {
-    for (const uint64_t record_checksum : list_keyed_checksums(block, file.records.word_count, options.checksum_key)) {
+    NegatedView negated_block(block, file.records.word_count);
+    BlockView& view = is_negated ? negated_block : block;
+    for (const uint64_t record_checksum : list_keyed_checksums(view, file.records.word_count, options.checksum_key)) {
       checksum += record_checksum;
       ++record_count;
       if (next_prefix != checksums.end() && next_prefix->first == record_count) (next_prefix++)->second = checksum;
@@ -245,19 +244,22 @@ void check_file_not_edited(TrackedFile file, const FileVersion& version, const I
   if (options.stores_rewritten_files) return;
   std::vector<uint64_t> stored_checksums = version.scattered_checksums;
   stored_checksums.append_range(std::array{version.first_record_checksum, version.last_record_checksum});
+  std::ranges::sort(stored_checksums);
+  const auto is_stored = [&](uint64_t checksum) { return std::ranges::binary_search(stored_checksums, checksum); };
   const size_t word_count = file.get_records(version.added_column_count).word_count;
   std::atomic<bool> has_stored_record = false;
   DigestingReader(options, {&file, 1}).read_new_records(thread_count, [&](Block& block) {
     EarlierSchemaView view(block, word_count);
     const std::vector<uint64_t> checksums = list_keyed_checksums(view, word_count, options.checksum_key);
-    if (std::ranges::find_first_of(checksums, stored_checksums) != checksums.end()) has_stored_record = true;
+    if (std::ranges::any_of(checksums, is_stored)) has_stored_record = true;
     return BlockChecksums();
   });
   check_input(
       !has_stored_record,
       "{} has {} and still has records that {} stored from it, but does not start with all of them, so "
       "nothing is stored. If rows were corrected or removed, first ingest its earlier version with --retract{}. "
-      "If rows were only added, delete the stored rows from it. If the stored rows were all retracted, or if it "
+      "After the retraction, repeat any `dataset delete` that removed rows of it. If rows were only added, delete the "
+      "stored rows from it. If the stored rows were all retracted, or if it "
       "is a new file, pass --store-rewritten",
       file.input.path, file.records.count > version.record_count ? "grown" : "changed", describe_ingests(version),
       version.is_appended || !has_ingest_id(version)

@@ -11,8 +11,9 @@ inline constexpr std::string_view kWholeFileRemedy = "ingest it alone with a new
 
 using PrefixChecksums = std::map<uint64_t, uint64_t>;  // The checksum of a file's first records, by their count.
 
-// Sets the value of each key of `checksums`.
-void compute_prefix_checksums(const TrackedFile& file, const InputOptions& options, PrefixChecksums& checksums);
+// Sets the value of each key of `checksums`. With `is_negated`, the records have the opposite signs.
+void compute_prefix_checksums(const TrackedFile& file, const InputOptions& options, PrefixChecksums& checksums,
+                              bool is_negated = false);
 
 std::string describe_ingests(const FileVersion& version);
 

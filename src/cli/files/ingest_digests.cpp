@@ -51,30 +51,35 @@ std::vector<uint64_t> add_negated_records(FileRecords& records, Block& block, co
   return checksums;
 }
 
-// `checksums` are those of all columns. Returns those of the records that `block` cancels, if it has only retractions.
-std::vector<uint64_t> add_block(TrackedFile& file, Block& block, BlockChecksums checksums, const Schema& schema,
-                                const ChecksumKey& key) {
+// The checksums of the records that a block cancels, in each schema, the latest first.
+using CancelledRecords = std::vector<std::vector<uint64_t>>;
+
+// `checksums` are those of all columns. Returns no records unless `block` has only retractions.
+CancelledRecords add_block(TrackedFile& file, Block& block, BlockChecksums checksums, const Schema& schema,
+                           const ChecksumKey& key) {
   add_records(file.records, block.get_row_count(), checksums);
   const bool may_cancel_file =
       file.is_retraction() || has_value_in_all_rows(block, file.records.word_count - 1, std::array<Word, 1>{0});
-  std::vector<uint64_t> cancelled_checksums;
-  if (may_cancel_file) cancelled_checksums = add_negated_records(file.records, block, key);
+  CancelledRecords cancelled_records;
+  if (may_cancel_file) cancelled_records.push_back(add_negated_records(file.records, block, key));
   bool has_defaults = true;
   for (FileRecords& records : file.earlier_records | std::views::reverse) {
     EarlierSchemaView view(block, records.word_count);
     add_records(records, block.get_row_count(), compute_block_checksums(view, records.word_count, key));
     if (!may_cancel_file) continue;
-    add_negated_records(records, block, key);
+    cancelled_records.push_back(add_negated_records(records, block, key));
     has_defaults &=
         has_value_in_all_rows(block, records.word_count - 1, schema.default_values[records.added_column_count]);
     if (!has_defaults) std::atomic_ref(records.omits_values) = true;
   }
-  return cancelled_checksums;
+  return cancelled_records;
 }
 
 void clear_records(TrackedFile& file, std::span<const size_t> word_counts) {
   file.earlier_records.clear();
+  file.scattered_checksums.clear();
   file.cancelled_checksums.clear();
+  file.cancelled_first_checksums.clear();
   for (uint32_t count = 0; count < word_counts.size(); ++count) {
     file.records = {.added_column_count = count, .word_count = word_counts[count]};
     if (count + 1 < word_counts.size()) file.earlier_records.push_back(file.records);
@@ -100,20 +105,38 @@ std::string read_unterminated_text(const TrackedFile& file) {
   return text.ends_with('\n') ? "" : text;
 }
 
-constexpr size_t kScatteredRecordCount = 12;
+constexpr size_t kMinScatteredRecordCount = 12;
+constexpr size_t kMaxScatteredRecordCount = 96;
 constexpr size_t kCancelledRecordCount = 128;
 
-// Returns the checksums of evenly spaced rows, which then replace the rows of `block`.
-std::vector<uint64_t> sample_checksums(Block& block, const ChecksumKey& key) {
-  const size_t row_count = block.get_row_count();
-  block.set_row_count(std::min(row_count, kScatteredRecordCount));
-  for (size_t word = 0; word < block.get_word_count(); ++word) {
-    Word* words = block.get_mutable_words(word);
-    for (size_t row = 0; row < block.get_row_count(); ++row)
-      words[row] = words[row * row_count / block.get_row_count()];
-  }
-  return list_keyed_checksums(block, block.get_word_count(), key);
+// The samples of one ingest are limited, since its commit must fit the leader's memory.
+size_t choose_sample_size(size_t file_count) {
+  constexpr size_t kIngestSampleCount = 1 << 15;
+  return std::clamp(kIngestSampleCount / file_count, kMinScatteredRecordCount, kMaxScatteredRecordCount);
 }
+
+// Up to `max_count` evenly spaced rows of a block, and at most kMaxScatteredRecordCount.
+class SampledView final : public BlockView {
+ public:
+  SampledView(Block& block, size_t max_count)
+      : row_count_(std::min(block.get_row_count(), max_count)), columns_(block.get_word_count()) {
+    for (const auto& [word, column] : std::views::enumerate(columns_)) {
+      const Word* words = block.get_words(word);
+      for (size_t row = 0; row < row_count_; ++row) column.words[row] = words[row * block.get_row_count() / row_count_];
+    }
+  }
+
+  size_t get_row_count() const override { return row_count_; }
+  const Word* get_words(size_t word) override { return columns_[word].words.data(); }
+
+ private:
+  struct SampledColumn {
+    alignas(64) std::array<Word, kMaxScatteredRecordCount> words{};
+  };
+
+  size_t row_count_;
+  std::vector<SampledColumn> columns_;
+};
 
 // The lowest checksums of all blocks are a uniform sample.
 void merge_lowest_checksums(std::vector<uint64_t>& lowest, std::span<const uint64_t> checksums, size_t max_count) {
@@ -123,6 +146,39 @@ void merge_lowest_checksums(std::vector<uint64_t>& lowest, std::span<const uint6
   lowest.resize(std::min(lowest.size() - std::ranges::unique(lowest).size(), max_count));
   if (lowest.capacity() > 4 * max_count) lowest.shrink_to_fit();
 }
+
+// Sets `cancelled_checksums`, and with a registry `cancelled_first_checksums`. Thread-safe.
+class CancelledRecordSampler {
+ public:
+  explicit CancelledRecordSampler(RegistryView* registry) : registry_(registry) {}
+
+  void add_records(TrackedFile& file, CancelledRecords records) {
+    std::unique_lock lock(mutex_);
+    merge_lowest_checksums(file.cancelled_checksums, records.front(), kCancelledRecordCount);
+    if (registry_ == nullptr) return;
+    // Only a file with more records than its sample needs the listing of the index.
+    pending_records_[&file].push_back(std::move(records));
+    if (std::atomic_ref(file.records.negated_count) <= kCancelledRecordCount) return;
+    const std::vector<CancelledRecords> blocks = std::move(pending_records_.extract(&file).mapped());
+    const std::span<const uint64_t> first_records = registry_->fetch_first_records();
+    lock.unlock();
+    std::vector<uint64_t> checksums;
+    for (const CancelledRecords& block : blocks) {
+      for (const std::vector<uint64_t>& schema_checksums : block) {
+        for (const auto [checksum, latest_checksum] : std::views::zip(schema_checksums, block.front())) {
+          if (std::ranges::binary_search(first_records, checksum)) checksums.push_back(latest_checksum);
+        }
+      }
+    }
+    lock.lock();
+    file.cancelled_first_checksums.insert_range(checksums);
+  }
+
+ private:
+  RegistryView* registry_;
+  std::mutex mutex_;
+  std::map<const TrackedFile*, std::vector<CancelledRecords>> pending_records_;
+};
 
 }  // namespace
 
@@ -192,21 +248,26 @@ InputReport DigestingReader::read_records(size_t thread_count,
   };
   ProgressLine progress_line;
   std::mutex mutex;
+  const size_t sample_size = choose_sample_size(files_.size());
+  CancelledRecordSampler cancelled_sampler(registry_);
   std::atomic<uint64_t> record_count = 0;
   const auto start_time = Clock::now();
   InputReport report = read_blocks(thread_count, [&](Block& block, size_t file_index) {
     TrackedFile& file = files_[file_index];
+    {
+      SampledView sample(block, sample_size);
+      const std::vector<uint64_t> checksums = list_keyed_checksums(sample, block.get_word_count(), key_);
+      const std::scoped_lock lock(mutex);
+      merge_lowest_checksums(file.scattered_checksums, checksums, sample_size);
+    }
     if (std::atomic_ref(file.records.count) < file.stored_record_count) remove_stored_rows(file, block);
-    const std::vector<uint64_t> cancelled_checksums = add_block(file, block, consume_block(block), get_schema(), key_);
+    CancelledRecords cancelled_records = add_block(file, block, consume_block(block), get_schema(), key_);
     const uint64_t total_count = record_count += block.get_row_count();
     const auto fraction = get_progress();
     progress_line.show_text(format_text("ingest: {}{} records, {:.1f}M/s",
                                         fraction ? format_text("{:.0f}%, ", 100 * *fraction) : "", total_count,
                                         total_count / 1e6 / get_seconds_since(start_time)));
-    const std::vector<uint64_t> checksums = sample_checksums(block, key_);
-    const std::scoped_lock lock(mutex);
-    merge_lowest_checksums(file.scattered_checksums, checksums, kScatteredRecordCount);
-    merge_lowest_checksums(file.cancelled_checksums, cancelled_checksums, kCancelledRecordCount);
+    if (!cancelled_records.empty()) cancelled_sampler.add_records(file, std::move(cancelled_records));
   });
   report.record_count = record_count;
   for (const auto& [index, file] : std::views::enumerate(files_)) {

@@ -2,6 +2,7 @@
 
 #include "cli/files/tracked_file.h"
 #include "client/ingest_session.h"
+#include "client/registry_view.h"
 #include "formats/input/input_reader.h"
 
 namespace tercet {
@@ -19,6 +20,8 @@ class DigestingReader : public InputReader {
   // sets its `records`. Shows the progress. Throws FileChangedError unless each file was read as one version, whose
   // omitted records have `stored_checksum`.
   InputReport read_new_records(size_t thread_count, const std::function<BlockChecksums(Block&)>& consume_block);
+  // Makes read_new_records set `cancelled_first_checksums`. `registry` must outlive the reader.
+  void set_registry(RegistryView& registry) { registry_ = &registry; }
   // Returns `options` with this reader's schema, so that any subset of the files gives the same records.
   InputOptions fix_schema(InputOptions options) const;
   const ChecksumKey& get_checksum_key() const { return key_; }
@@ -31,6 +34,7 @@ class DigestingReader : public InputReader {
 
   std::span<TrackedFile> files_;
   ChecksumKey key_;
+  RegistryView* registry_ = nullptr;
 };
 
 // Throws kInvalidInput if two files have the same records, unless they are parts of one export or table.

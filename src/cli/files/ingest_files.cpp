@@ -125,6 +125,7 @@ class IngestAttempt {
                                                              .sort_key = request_.sort_key,
                                                              .checksum_key = reader.get_checksum_key()});
     fixed_options_ = reader.fix_schema(selection_.options);
+    reader.set_registry(registry_);
     outcome_.report =
         reader.read_new_records(request_.thread_count, [&](Block& block) { return session_->append_block(block); });
   }

@@ -11,9 +11,7 @@ std::vector<RegistryMatch> select_prefixes(std::span<const RegistryMatch> versio
   for (const RegistryMatch& match : versions) {
     const FileVersion& version = match.version.value();
     if (is_copy_version(version) || !prefix_checksums.contains(version.checksum)) continue;
-    // Release 0.4.0 overwrote the version that a file continued, so such a one stands for all its records.
-    if (version.is_appended && version.omitted_record_count == 0 && get_continued_checksum(version) == 0 &&
-        !match.is_undone)
+    if (has_overwritten_parts(version) && !match.is_undone)
       std::erase_if(prefixes,
                     [&](const auto& earlier) { return earlier.version->record_count < version.record_count; });
     prefixes.push_back(match);

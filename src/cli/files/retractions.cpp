@@ -11,6 +11,7 @@ namespace tercet {
 namespace {
 
 constexpr size_t kMaxLoggedFileCount = 256;
+constexpr size_t kSamplePageSize = 128;
 // Marks an event that is no retraction. A retraction of release 0.4.0 has only an `ingest_id`.
 constexpr const char* kStoreEventPath = "stored";
 
@@ -51,6 +52,17 @@ RegistryKey make_log_page_key(uint32_t added_column_count, uint64_t index) {
 // the hashes of the IDs of those retractions.
 RegistryKey make_successor_key(RecordDigest digest) {
   return hash_key_text(format_text("successor {} {}", digest.count, digest.checksum));
+}
+
+// The `scattered_checksums` of these keys' versions are the TrackedFile::cancelled_first_checksums of `retraction`,
+// whose `size` is the number of keys.
+std::vector<RegistryKey> list_sample_page_keys(const FileVersion& retraction) {
+  std::vector<RegistryKey> keys;
+  while (keys.size() < retraction.size) {
+    keys.push_back(
+        hash_key_text(format_text("retraction samples {} {} {}", retraction.checksum, retraction.size, keys.size())));
+  }
+  return keys;
 }
 
 uint64_t hash_retraction_id(const std::string& ingest_id) { return hash_bytes(view_bytes(ingest_id)); }
@@ -203,11 +215,27 @@ void RetractionIndex::fetch_log(uint32_t added_column_count, uint64_t file_count
   std::set<RecordDigest> digests;
   for (const RegistryKey& key : keys) digests.insert_range(read_log(key, registry_));
   fetch_events(digests, registry_);
+  std::vector<const FileVersion*> new_retractions;
+  std::vector<RegistryKey> page_keys;
   for (const RecordDigest digest : digests) {
     const FileVersion* retraction = find_last_retraction(digest, registry_);
     if (retraction == nullptr || !retractions_.emplace(retraction->checksum, retraction).second) continue;
-    for (const uint64_t checksum : retraction->scattered_checksums) samples_.emplace(checksum, retraction);
+    new_retractions.push_back(retraction);
+    page_keys.append_range(list_sample_page_keys(*retraction));
   }
+  registry_.fetch_entries(page_keys);
+  for (const FileVersion* retraction : new_retractions) {
+    for (const uint64_t checksum : list_samples(*retraction)) samples_.emplace(checksum, retraction);
+  }
+}
+
+std::vector<uint64_t> RetractionIndex::list_samples(const FileVersion& retraction) const {
+  std::vector<uint64_t> checksums = retraction.scattered_checksums;
+  for (const RegistryKey& key : list_sample_page_keys(retraction)) {
+    if (const RegistryMatch* page = registry_.find_entry(key))
+      checksums.append_range(page->version.value().scattered_checksums);
+  }
+  return checksums;
 }
 
 std::set<const FileVersion*> RetractionIndex::fetch_later_retractions(const FileVersion& first_version,
@@ -385,14 +413,21 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
         events.add_event(digest, {.path = kStoreEventPath, .ingest_id = ingest_id});
       const auto digest = find_cancelled_digest(records);
       if (!digest) continue;
-      events.add_event(*digest, {.added_column_count = file.records.added_column_count,
-                                 .record_count = digest->count,
-                                 .checksum = file.records.negated_checksum,
-                                 .ingest_id = ingest_id,
-                                 .is_appended = file.stored_record_count > 0,
-                                 .scattered_checksums = file.cancelled_checksums,
-                                 .omitted_record_count = file.stored_record_count,
-                                 .retraction_count = retraction_count});
+      const auto pages = file.cancelled_first_checksums | std::views::chunk(kSamplePageSize);
+      FileVersion retraction{.added_column_count = file.records.added_column_count,
+                             .record_count = digest->count,
+                             .checksum = file.records.negated_checksum,
+                             .size = pages.size(),
+                             .ingest_id = ingest_id,
+                             .is_appended = file.stored_record_count > 0,
+                             .scattered_checksums = file.cancelled_checksums,
+                             .omitted_record_count = file.stored_record_count,
+                             .retraction_count = retraction_count};
+      if (count == file.records.added_column_count) {
+        for (const auto& [key, page] : std::views::zip(list_sample_page_keys(retraction), pages))
+          entries.push_back({key, FileVersion{.scattered_checksums = {std::from_range, page}}});
+      }
+      events.add_event(*digest, std::move(retraction));
       if (!logs.contains(count)) logs[count] = read_log(make_log_key(count), registry);
       logs[count].push_back(*digest);
     }

@@ -51,7 +51,8 @@ class RetractionAttributor {
   std::set<std::tuple<uint64_t, std::string, uint64_t>> identities_;  // These do not depend on the schema.
 };
 
-// The live files of retractions, by their sampled records. The files of an ingest share it.
+// The live files of retractions, by their sampled records, which include the first record of any file that was stored
+// before. The files of an ingest share it.
 class RetractionIndex {
  public:
   explicit RetractionIndex(RegistryView& registry) : registry_(registry) {}
@@ -63,6 +64,8 @@ class RetractionIndex {
   // Keeps those that are known to cancel one of the first `record_count` records of `file`.
   void remove_unrelated_retractions(std::set<const FileVersion*>& retractions, const TrackedFile& file,
                                     uint64_t record_count, const InputOptions& options);
+  // Returns the checksums of the known records of one of those.
+  std::vector<uint64_t> list_samples(const FileVersion& retraction) const;
 
  private:
   void fetch_log(uint32_t added_column_count, uint64_t file_count);

@@ -75,14 +75,26 @@ void check_first_rows_are_new(std::span<const TrackedFile* const> files, Registr
   }
 }
 
-// Fetches what find_live_version needs. It follows find_predecessor_retractions.
+// Fetches what is_removed_path_version and find_live_version need. It follows find_predecessor_retractions.
 void fetch_removed_histories(std::span<const TrackedFile> files, RegistryView& registry) {
   std::vector<FileVersion> versions;
   for (const TrackedFile& file : files) {
     const RegistryMatch* previous = find_path_version(file, registry);
-    if (previous != nullptr && is_removed_version(*previous, registry)) versions.push_back(previous->version.value());
+    if (previous != nullptr && (previous->version.value().ingest_id.empty() || is_removed_version(*previous, registry)))
+      versions.push_back(previous->version.value());
   }
   if (!versions.empty()) fetch_histories(versions, files.front(), registry);
+}
+
+// Release 0.4.0 stored no batch ID in the path's version of a skipped file, so the versions of its original decide.
+bool is_removed_path_version(const RegistryMatch& match, const TrackedFile& file, const RegistryView& registry) {
+  if (is_removed_version(match, registry)) return true;
+  const FileVersion& version = match.version.value();
+  if (!version.ingest_id.empty()) return false;
+  std::vector<RegistryMatch> originals = list_related_versions(version, file, registry);
+  std::erase_if(originals, [&](const RegistryMatch& other) { return other.version->checksum != version.checksum; });
+  return !originals.empty() &&
+         std::ranges::none_of(originals, [](const auto& other) { return may_have_live_records(&other); });
 }
 
 // The last `version` from the path of `file` was undone or retracted. Returns the version of that file which ends with
@@ -120,7 +132,7 @@ std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<cons
     const auto get_checksum = [](const RegistryMatch& match) { return match.version.value().checksum; };
     const bool is_matched = std::ranges::contains(matches, version.checksum, get_checksum);
     if (!is_matched && !has_same_records(file, version)) {
-      if (!is_removed_version(*previous, registry)) {
+      if (!is_removed_path_version(*previous, file, registry)) {
         check_file_not_edited(file, version, options, thread_count);
       } else if (const auto live_version = find_live_version(file, version, registry);
                  live_version && !registry.has_replaced_ingest() &&
@@ -260,18 +272,32 @@ bool is_content_stored(const TrackedFile& file, const RegistryView& registry) {
 }
 
 // A release before feature version 7, which stores no `host_hash`, may have read other values from the same bytes.
-void check_reading_unchanged(const TrackedFile& file, const RegistryView& registry) {
-  const RegistryMatch* match = find_path_version(file, registry);
-  if (!may_have_live_records(match)) return;
-  const FileVersion& version = match->version.value();
-  const bool is_same_file =
-      version.status_hash == file.status.value().hash && version.record_count == file.records.count;
-  check_input(
-      version.host_hash != 0 || !is_same_file || has_same_records(file, version) || is_retracted(version, registry),
-      "{} is unchanged since {} stored it, but is now read with other values, so nothing is stored; pass "
-      "--skip-stored to skip it, a new --batch-id with --replace to correct it, or only a new --batch-id to "
-      "store it twice",
-      file.input.path, describe_ingests(version));
+// Requires that no file has the bytes of such a version from any of their paths, as it has after a rotation.
+void check_readings_unchanged(std::span<const TrackedFile> files, const RegistryView& registry) {
+  std::map<uint64_t, const FileVersion*> versions;  // By `sample_hash`.
+  for (const TrackedFile& file : files) {
+    const RegistryMatch* match = find_path_version(file, registry);
+    if (!may_have_live_records(match)) continue;
+    const FileVersion& version = match->version.value();
+    if (version.host_hash == 0 && version.is_size_exact && !has_same_records(file, version) &&
+        !is_retracted(version, registry))
+      versions.emplace(version.sample_hash, &version);
+  }
+  for (const TrackedFile& file : files) {
+    const auto entry = versions.find(file.sample_hash);
+    if (!file.status || entry == versions.end()) continue;
+    const FileVersion& version = *entry->second;
+    const FileRecords& records = file.get_records(version.added_column_count);
+    // The hash omits the middle of a large file, which may have been edited.
+    const bool is_same_file = version.size == file.status->size &&
+                              (version.status_hash == file.status->hash || version.size <= 2 * kFileSampleBytes ||
+                               version.first_record_checksum != records.first_checksum);
+    check_input(!is_same_file || version.checksum == records.checksum,
+                "{} has the bytes that {} stored, but is now read with other values, so nothing is stored; {}, pass a "
+                "new --batch-id with --replace to correct it, or only a new --batch-id to store it twice",
+                file.input.path, describe_ingests(version),
+                version.status_hash == file.status->hash ? "pass --skip-stored to skip it" : "omit it");
+  }
 }
 
 // Returns whether `version` may be what `file` has grown into since it was read.
@@ -475,6 +501,7 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
   check_retractions_match_schema(files, registry, options.schema.value());
   find_predecessor_retractions(files, registry);
   fetch_removed_histories(files, registry);
+  check_readings_unchanged(files, registry);
   find_stored_records(files, registry, options, thread_count, skipped.notes);
   return skipped;
 }
@@ -485,6 +512,7 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
   check_retractions_match_schema(files, registry, options.schema.value());
   find_predecessor_retractions(files, registry);
   fetch_removed_histories(files, registry);
+  check_readings_unchanged(files, registry);
   const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry, options);
   std::vector<const TrackedFile*> new_files;
   RetractionIndex retractions(registry);
@@ -498,7 +526,6 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
     // A RESTORE can add a file of a replaced batch again, whose rows the replacement has.
     const bool is_restored = adds_rows && reinserted_files.contains(&file) && !may_have_live_records(previous);
     if ((may_be_stored && previous == nullptr) || is_restored) refuse_moved_rows(file);
-    check_reading_unchanged(file, registry);
     std::vector<RegistryMatch> predecessors = list_predecessors(file, registry);
     for (const auto& [version, is_undone] : predecessors) {
       check_input(!is_overtaken(file, version.value()),

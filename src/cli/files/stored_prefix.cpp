@@ -3,9 +3,9 @@
 #include <boost/algorithm/string/join.hpp>
 
 #include "cli/files/live_versions.h"
+#include "cli/files/overwritten_versions.h"
 #include "cli/files/retractions.h"
 #include "cli/files/version_history.h"
-#include "formats/input/input_paths.h"
 
 namespace tercet {
 namespace {
@@ -40,10 +40,25 @@ bool may_continue_stored_file(const TrackedFile& file, std::span<const RegistryM
   return !std::ranges::all_of(other_versions, is_accounted_for);
 }
 
+// Removes those of `retractions` that cancel exactly another stored file, and no more often than the dataset had it.
+void remove_explained_retractions(std::set<const FileVersion*>& retractions, const TrackedFile& file,
+                                  const RetractionIndex& index, RegistryView& registry) {
+  std::erase_if(retractions, [&](const FileVersion* retraction) {
+    std::vector<FileVersion> versions = fetch_versions_starting_with(index.list_samples(*retraction), file, registry);
+    std::erase_if(versions, [&](const FileVersion& other) { return other.record_count != retraction->record_count; });
+    fetch_histories(versions, file, registry);
+    return std::ranges::any_of(versions, [&](const FileVersion& other) {
+      const StoredCounts counts = count_version_records(other, list_related_versions(other, file, registry), registry);
+      return counts.has_retraction(*retraction) && counts.get_min_count(other.record_count) >= 0;
+    });
+  });
+}
+
 // Returns whether the files of retractions that cancel some first records of `file` have enough to cancel all of them.
 // It omits those that `counts` has.
 bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version, const FileVersion& last_version,
-                      const StoredCounts& counts, RetractionIndex& index, const InputOptions& options) {
+                      const StoredCounts& counts, RetractionIndex& index, RegistryView& registry,
+                      const InputOptions& options) {
   std::set<const FileVersion*> retractions = index.fetch_later_retractions(first_version, last_version, file);
   std::erase_if(retractions, [&](const FileVersion* version) { return counts.has_retraction(*version); });
   const auto has_enough_records = [&] {
@@ -53,31 +68,9 @@ bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version,
   };
   if (!has_enough_records()) return false;
   index.remove_unrelated_retractions(retractions, file, last_version.record_count, options);
+  if (!has_enough_records()) return false;
+  remove_explained_retractions(retractions, file, index, registry);
   return has_enough_records();
-}
-
-// Release 0.4.0, which stored no `inode_hash`, recorded a retraction only with the columns of its own time.
-bool is_retracted_with_added_columns(const TrackedFile& file, const FileVersion& version, RegistryView& registry,
-                                     const InputOptions& options) {
-  if (version.inode_hash != 0) return false;
-  for (uint32_t count = version.added_column_count + 1; count <= file.records.added_column_count; ++count) {
-    PrefixChecksums checksums = {{version.record_count, 0}};
-    compute_prefix_checksums(file.make_view(count), options, checksums);
-    const FileVersion view{.added_column_count = count,
-                           .record_count = version.record_count,
-                           .checksum = checksums.at(version.record_count)};
-    fetch_retractions({&view, 1}, registry);
-    if (is_retracted_by_previous_release(view, registry)) return true;
-  }
-  return false;
-}
-
-// Release 0.4.0 overwrote a version with that of its duplicate. Only an ingest with
-// --batch-id stores the duplicate of a remembered batch.
-bool may_hide_duplicate(const FileVersion& version) {
-  const bool has_generated_id = version.ingest_id.size() == generate_random_id().size() &&
-                                version.ingest_id.find_first_not_of("0123456789abcdef") == std::string::npos;
-  return version.inode_hash == 0 && !is_object_url(version.path) && !version.is_appended && !has_generated_id;
 }
 
 }  // namespace
@@ -98,11 +91,16 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
   StoredPrefix prefix;
   const FileVersion* first_version = &matches.front().version.value();  // The last live one that was stored in full.
   bool is_unverified = false;
+  uint64_t retracted_count = 0;
+  for (const auto& [version, is_undone] : matches) {
+    if (is_retracted(version.value(), registry)) retracted_count = std::max(retracted_count, version->record_count);
+  }
   for (const auto& [version, is_undone] : predecessors) {
     if (is_copy_version(version.value()) || !matched_checksums.contains(version->checksum)) continue;
     // It ends the effect of earlier removals of later records.
     if (!is_undone && !version->is_appended && counts.get_min_count(version->record_count) > 0) {
-      first_version = &*version;
+      // A later retraction may have cancelled this ingest, and not an earlier one.
+      if (version->record_count > retracted_count) first_version = &*version;
       if (version->record_count >= live_end) prefix = {}, is_unverified = false;
     }
     if (version->record_count >= prefix.version.record_count) prefix.version = *version;
@@ -115,12 +113,13 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
   const uint64_t record_count = prefix.version.record_count;
   prefix.removed_ranges = counts.list_removed_ranges(record_count);
   if (prefix.removed_ranges.empty() &&
-      (may_be_retracted(file, *first_version, prefix.version, counts, retractions, options) ||
-       is_retracted_with_added_columns(file, prefix.version, registry, options))) {
+      (may_be_retracted(file, *first_version, prefix.version, counts, retractions, registry, options) ||
+       may_hide_removal(file, prefix.version, matches, registry, options))) {
     prefix.removed_ranges.emplace_back(0, record_count);
     prefix.is_removal_exact = false;
   }
-  prefix.is_removal_exact &= !is_unverified && (registry.has_replaced_ingest() || !may_hide_duplicate(prefix.version));
+  prefix.is_removal_exact &= !is_unverified && (prefix.removed_ranges.empty() || registry.has_replaced_ingest() ||
+                                                !may_hide_duplicate(file, prefix.version, matches, registry, options));
   prefix.may_be_of_other_file = is_unverified || !may_continue_stored_file(file, matches, registry);
   return prefix;
 }

@@ -133,6 +133,32 @@ class SourceComparison {
   uint64_t pending_count_ = 0;  // Of the files and checksums in `parts_`.
 };
 
+// Adds the `files` that have the first record of a stored file which has left their table. This needs no commit of the
+// log, and compares records instead of the table's columns, of which the dataset may lack some.
+void find_reloaded_files(std::span<const TrackedFile> files, RegistryView& registry, const InputOptions& options,
+                         std::set<const TrackedFile*>& matching_files) {
+  for (const TrackedFile& file : files) {
+    const InputFile& input = file.input;
+    if (input.table_version == nullptr || file.records.count == 0 || matching_files.contains(&file) ||
+        find_path_version(file, registry) != nullptr)
+      continue;
+    const std::span<const uint64_t> first_records = registry.fetch_first_records();
+    const auto is_first_record = [&](uint64_t checksum) { return std::ranges::binary_search(first_records, checksum); };
+    std::vector<uint64_t> checksums;
+    for (uint32_t count = 0; count <= file.records.added_column_count; ++count)
+      checksums.append_range(select_checksums(file.make_view(count), file.records.count, options, is_first_record));
+    std::vector<FileVersion> sources = fetch_versions_starting_with(checksums, file, registry);
+    std::erase_if(sources, [&](const FileVersion& source) {
+      return !source.path.starts_with((Path(input.table_directory) / "").native()) ||
+             input.table_version->file_paths.contains(source.path);
+    });
+    fetch_histories(sources, file, registry);
+    if (std::ranges::any_of(
+            sources, [&](const FileVersion& source) { return count_live_duplicates(source, file, registry) > 0; }))
+      matching_files.insert(&file);
+  }
+}
+
 // Counts the current files in the directory of `file` that were stored or skipped, by the checksum of their records.
 std::map<uint64_t, size_t> count_known_siblings(const TrackedFile& file, RegistryView& registry) {
   const std::string prefix = Path(file.input.canonical_path).remove_filename();
@@ -184,6 +210,7 @@ std::set<const TrackedFile*> find_files_with_stored_sources(std::span<const Trac
     }
     comparison.compare_pending_parts();
   }
+  find_reloaded_files(files, registry, options, matching_files);
   return matching_files;
 }
 

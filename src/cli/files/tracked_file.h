@@ -113,7 +113,9 @@ struct TrackedFile {
   std::string unterminated_text;              // The leading text, if the file has one record, which may be incomplete.
   std::vector<uint64_t> scattered_checksums;  // Ascending; see FileVersion.
   std::vector<uint64_t> cancelled_checksums;  // Likewise, of the records that it may cancel.
-  bool is_size_exact = false;                 // `status` still held after `records` were read.
+  // Those that are the first record of a stored file. They may be absent if `cancelled_checksums` has all.
+  std::set<uint64_t> cancelled_first_checksums;
+  bool is_size_exact = false;       // `status` still held after `records` were read.
   std::vector<TrackedFile> copies;  // The other files of this ingest that had the same records, and are skipped.
   // Of the first records, which earlier ingests have stored.
   uint64_t stored_record_count = 0;

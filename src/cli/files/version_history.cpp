@@ -212,6 +212,26 @@ std::vector<RegistryMatch> list_related_versions(const FileVersion& version, con
   return matches;
 }
 
+std::vector<FileVersion> fetch_versions_starting_with(std::span<const uint64_t> first_checksums,
+                                                      const TrackedFile& file, RegistryView& registry) {
+  std::vector<FileVersion> versions;
+  for (const auto chunk : first_checksums | std::views::chunk(kMaxRegistryRequestSize)) {
+    std::vector<TrackedFile> views;
+    for (const uint64_t checksum : chunk)
+      views.push_back(make_version_view({.record_count = 1, .first_record_checksum = checksum}, file));
+    fetch_versions(views, registry);
+    for (const TrackedFile& view : views) {
+      std::set<std::pair<uint64_t, std::string>> identities;
+      for (const RegistryMatch* match : list_history(view, registry)) {
+        const FileVersion& version = match->version.value();
+        if (!is_copy_version(version) && identities.emplace(version.checksum, version.path).second)
+          versions.push_back(version);
+      }
+    }
+  }
+  return versions;
+}
+
 bool may_have_live_records(const RegistryMatch* match) {
   return match != nullptr && (!match->is_undone || match->version.value().is_appended);
 }

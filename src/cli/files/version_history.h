@@ -27,6 +27,13 @@ void fetch_histories(std::span<const FileVersion> versions, const TrackedFile& f
 std::vector<RegistryMatch> list_related_versions(const FileVersion& version, const TrackedFile& file,
                                                  const RegistryView& registry);
 
+// Returns the distinct stored versions that start with one of `first_checksums`.
+std::vector<FileVersion> fetch_versions_starting_with(std::span<const uint64_t> first_checksums,
+                                                      const TrackedFile& file, RegistryView& registry);
+
+inline bool has_ingest_id(const FileVersion& version) {
+  return !version.ingest_id.empty() && version.ingest_id != kUndoneIngestId;
+}
 // Such a version describes a skipped file. `ingest_id`, `is_appended` and `omitted_record_count` are the original's.
 inline bool is_copy_version(const FileVersion& version) { return version.status_hash == 0; }
 // Such a version stands for an original in another row order, which was stored in parts or by a forgotten ingest.
@@ -42,6 +49,12 @@ inline uint64_t get_continued_checksum(const FileVersion& version) {
 }
 inline bool is_grown_version(const FileVersion& version) {
   return version.is_appended || get_continued_checksum(version) != 0;
+}
+// Release 0.4.0 stored no `inode_hash`. Nor has an object one.
+inline bool may_be_of_previous_release(const FileVersion& version) { return version.inode_hash == 0; }
+// Release 0.4.0 overwrote the version that a file continued, so such a one stands for all its records.
+inline bool has_overwritten_parts(const FileVersion& version) {
+  return version.is_appended && version.omitted_record_count == 0 && get_continued_checksum(version) == 0;
 }
 // Returns whether `later` may have grown from `earlier`. Without that checksum, the counts and samples decide.
 bool may_continue_version(const FileVersion& later, const FileVersion& earlier);

@@ -89,6 +89,8 @@ IngestService::IngestService(const RewriteServices& services, IngestIndex& index
   add_upload_route(server, &metrics_, &IngestMetrics::record_follower);
   add_upload_route(server, &registry_, &RegistryService::read_entries);
   add_upload_route(server, &registry_, &RegistryService::list_untracked_ingests);
+  add_upload_route(server, &registry_, &RegistryService::list_first_records);
+  add_upload_route(server, &registry_, &RegistryService::list_ingests);
   add_upload_route(server, &registry_, &RegistryService::write_entries);
 }
 

@@ -22,6 +22,12 @@ uint64_t find_undo_limit(IngestLookup& lookup, const std::string& ingest_id) {
   return std::get<RegistryValue>(undo->content).version ? undo->change_index : UINT64_MAX;
 }
 
+// Release 0.4.0 wrote such a version for each file of retractions, and for the file that succeeded one.
+bool has_only_ingest_id(const FileVersion& version) {
+  return !version.ingest_id.empty() && version.record_count == 0 && version.path.empty() &&
+         version.scattered_checksums.empty();
+}
+
 // The ingests that have had one ID.
 class IngestSuccession {
  public:
@@ -109,6 +115,53 @@ ListUntrackedIngestsRequest::Response RegistryService::list_untracked_ingests(
     const auto* ingest = std::get_if<IngestRecord>(&value.content);
     if (ingest != nullptr) response.are_undone[ingest->id] = ingest->is_undone;
   }
+  return response;
+}
+
+uint64_t RegistryService::visit_shard(const std::string& name, uint64_t hash,
+                                      const std::function<void(const IndexEntry&)>& visit_entry) {
+  const std::scoped_lock shard_lock(shard_mutex_);
+  Lock lock = catalog_.lock_for_serving();
+  const Dataset* dataset = catalog_.get_catalog().find_dataset(name);
+  if (dataset == nullptr) return 0;
+  const uint64_t next_hash = dataset->ingests.get_shard(hash).layout.last_hash + 1;
+  const std::vector<IndexEntry> entries = index_.read_shard(lock, name, hash);
+  const ScopedUnlock unlock(lock);
+  for (const IndexEntry& entry : entries) {
+    if (entry.first.hash >= hash) visit_entry(entry);
+  }
+  return next_hash;
+}
+
+ListFirstRecordsRequest::Response RegistryService::list_first_records(const ListFirstRecordsRequest& request) {
+  ListFirstRecordsRequest::Response response;
+  response.next_hash = visit_shard(request.dataset, request.first_hash, [&](const IndexEntry& entry) {
+    const auto* value = std::get_if<RegistryValue>(&entry.second.content);
+    if (value != nullptr && value->version && value->version->first_record_checksum != 0)
+      response.checksums.push_back(value->version->first_record_checksum);
+  });
+  return response;
+}
+
+ListIngestsRequest::Response RegistryService::list_ingests(const ListIngestsRequest& request) {
+  if (!request.required_ingest_id.empty()) {
+    Lock lock = catalog_.lock_for_serving();
+    if (!IngestLookup(index_, lock, request.dataset).find_ingest(request.required_ingest_id))
+      return {.is_required_ingest_forgotten = true};
+  }
+  ListIngestsRequest::Response response;
+  response.next_hash = visit_shard(request.dataset, request.first_hash, [&](const IndexEntry& entry) {
+    const auto& [key, value] = entry;
+    if (const auto* ingest = std::get_if<IngestRecord>(&value.content); ingest != nullptr && ingest->keyed_checksum) {
+      response.ingests.push_back(
+          {{ingest->input_record_count, *ingest->keyed_checksum, key.ordinal}, ingest->id, ingest->is_undone});
+    }
+    if (const auto* file = std::get_if<IngestedFile>(&value.content); file != nullptr && file->digest.keyed_checksum)
+      response.files.push_back({file->digest.record_count, *file->digest.keyed_checksum, key.ordinal});
+    const auto* registry_value = std::get_if<RegistryValue>(&value.content);
+    if (registry_value != nullptr && registry_value->version && has_only_ingest_id(*registry_value->version))
+      response.retraction_ids.push_back(registry_value->version->ingest_id);
+  });
   return response;
 }
 
