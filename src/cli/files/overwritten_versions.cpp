@@ -100,26 +100,6 @@ bool has_removed_range(const std::set<PrefixEvent>& events, const IngestListing&
   return std::ranges::contains(counts | std::views::values, std::optional<uint64_t>(0));
 }
 
-// Returns whether more ingests have stored than retracted the records of `version`, of those that the registry lacks.
-bool has_listed_duplicate(const TrackedFile& file, const FileVersion& version, std::span<const RegistryMatch> matches,
-                          RegistryView& registry, const InputOptions& options) {
-  const IngestListing* listing = may_be_of_previous_release(version) ? registry.fetch_ingests() : nullptr;
-  if (listing == nullptr) return false;
-  std::vector<std::string> known_ids = list_all_retraction_ids(version, registry);
-  for (const auto& [stored, is_undone] : matches) known_ids.push_back(stored.value().ingest_id);
-  const auto is_unknown = [&](uint64_t ordinal) {
-    const ListedIngest& ingest = listing->ingests.at(ordinal);
-    return !ingest.is_undone && !std::ranges::contains(known_ids, ingest.id);
-  };
-  int64_t count = std::ranges::count_if(find_files(*listing, version.record_count, version.checksum), is_unknown,
-                                        &ListedDigest::ordinal);
-  if (count == 0) return false;
-  for (const PrefixEvent& event : list_prefix_events(file, version.record_count, *listing, options)) {
-    if (event.is_retraction && event.record_count == version.record_count && is_unknown(event.ordinal)) --count;
-  }
-  return count > 0;
-}
-
 }  // namespace
 
 bool may_hide_removal(const TrackedFile& file, const FileVersion& version, std::span<const RegistryMatch> matches,
@@ -140,12 +120,28 @@ bool may_hide_removal(const TrackedFile& file, const FileVersion& version, std::
   return has_removed_range(list_prefix_events(file, version.record_count, *listing, options), *listing);
 }
 
+bool has_listed_duplicate(const FileVersion& version, std::span<const RegistryMatch> history, RegistryView& registry) {
+  const IngestListing* listing = may_be_of_previous_release(version) ? registry.fetch_ingests() : nullptr;
+  if (listing == nullptr) return false;
+  std::vector<std::string> known_ids = list_all_retraction_ids(version, registry);
+  for (const auto& [stored, is_undone] : history) known_ids.push_back(stored.value().ingest_id);
+  const auto is_unknown = [&](const ListedDigest& digest) {
+    const ListedIngest& ingest = listing->ingests.at(digest.ordinal);
+    return digest.record_count == version.record_count && !ingest.is_undone &&
+           !std::ranges::contains(known_ids, ingest.id);
+  };
+  // Release 0.4.0 also overwrote a retraction when its records were stored again.
+  return std::ranges::count_if(find_files(*listing, version.record_count, version.checksum), is_unknown) >
+         std::ranges::count_if(listing->retractions, is_unknown);
+}
+
 bool may_hide_duplicate(const TrackedFile& file, const FileVersion& version, std::span<const RegistryMatch> matches,
-                        RegistryView& registry, const InputOptions& options) {
+                        RegistryView& registry) {
   for (const auto& [stored, is_undone] : matches) {
-    if (has_listed_duplicate(file, stored.value(), matches, registry, options)) return true;
+    if (has_listed_duplicate(stored.value(), matches, registry)) return true;
   }
-  if (!may_be_of_previous_release(version) || (registry.fetch_ingests() != nullptr && !registry.has_forgotten_ingests()))
+  if (!may_be_of_previous_release(version) ||
+      (registry.fetch_ingests() != nullptr && !registry.has_forgotten_ingests()))
     return false;
   // The retraction of a longer version was meant for the file, and not for a duplicate.
   const RegistryMatch* latest = find_path_version(file, registry);

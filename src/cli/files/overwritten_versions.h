@@ -12,8 +12,11 @@ namespace tercet {
 // whether an undo or a retraction that the registry lacks may have removed some.
 bool may_hide_removal(const TrackedFile& file, const FileVersion& version, std::span<const RegistryMatch> matches,
                       RegistryView& registry, const InputOptions& options);
-// Here the registry shows some of them as removed. Returns whether a duplicate that it lacks may have them.
+// Returns whether a live ingest that has no version in `history` has stored the records of `version`.
+bool has_listed_duplicate(const FileVersion& version, std::span<const RegistryMatch> history, RegistryView& registry);
+// As for may_hide_removal, but the registry shows some as removed. Returns whether a duplicate that it lacks may have
+// them.
 bool may_hide_duplicate(const TrackedFile& file, const FileVersion& version, std::span<const RegistryMatch> matches,
-                        RegistryView& registry, const InputOptions& options);
+                        RegistryView& registry);
 
 }  // namespace tercet

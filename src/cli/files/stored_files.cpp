@@ -7,6 +7,7 @@
 #include "catalog/digest_name.h"
 #include "cli/files/ingest_digests.h"
 #include "cli/files/live_versions.h"
+#include "cli/files/overwritten_versions.h"
 #include "cli/files/retractions.h"
 #include "cli/files/stored_prefix.h"
 #include "cli/files/table_sources.h"
@@ -132,7 +133,9 @@ std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<cons
     const auto get_checksum = [](const RegistryMatch& match) { return match.version.value().checksum; };
     const bool is_matched = std::ranges::contains(matches, version.checksum, get_checksum);
     if (!is_matched && !has_same_records(file, version)) {
-      if (!is_removed_path_version(*previous, file, registry)) {
+      if (!is_removed_path_version(*previous, file, registry) ||
+          (!registry.has_replaced_ingest() &&
+           has_listed_duplicate(version, list_related_versions(version, file, registry), registry))) {
         check_file_not_edited(file, version, options, thread_count);
       } else if (const auto live_version = find_live_version(file, version, registry);
                  live_version && !registry.has_replaced_ingest() &&

@@ -119,7 +119,7 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
     prefix.is_removal_exact = false;
   }
   prefix.is_removal_exact &= !is_unverified && (prefix.removed_ranges.empty() || registry.has_replaced_ingest() ||
-                                                !may_hide_duplicate(file, prefix.version, matches, registry, options));
+                                                !may_hide_duplicate(file, prefix.version, matches, registry));
   prefix.may_be_of_other_file = is_unverified || !may_continue_stored_file(file, matches, registry);
   return prefix;
 }
