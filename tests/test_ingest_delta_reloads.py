@@ -5,9 +5,10 @@ import json
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from support.commands import try_command
+from support.commands import try_command, write_text
 from test_ingest_delta_history import MODES, REFUSAL, DeltaTable
-from test_ingest_table_formats import write_log_file
+from test_ingest_file_rules import ingest_on_host, needs_namespaces
+from test_ingest_table_formats import write_log_file, write_values
 
 
 def write_load(table, load_number, values, has_load_statistics=True):
@@ -79,3 +80,53 @@ def test_a_table_appends_the_first_record_of_a_current_or_undone_file(cluster):
     table.write_commit({"c": [5, 1, 3]})
     table.store_new()
     assert table.read_values() == [1, 1, 2, 3, 5]
+
+
+def test_a_stored_directory_that_is_converted_to_a_table_is_skipped(cluster):
+    table = DeltaTable(cluster)
+    names = [f"year=2026/month=11/{name}.parquet" for name in "ab"]
+    for name in names:
+        write_values(table.directory / name, [1, 2])
+    table.run_ingest("--batch-id", "both")
+    table.write_commit(dict.fromkeys(names), partitionValues={"year": "2026", "month": "11"})
+    assert table.store_new() == (0, 2)
+
+
+@needs_namespaces
+def test_a_table_at_the_same_path_of_another_host_is_skipped(cluster):
+    table, copy = DeltaTable(cluster), DeltaTable(cluster)
+    for instance in (table, copy):
+        instance.write_commit({"a": [1, 2]})
+    table.store_new()
+    copy.write_commit({"b": [1, 2]})
+    assert ingest_on_host(table, "other", copy.directory, "--skip-stored").returncode == 0
+    assert table.read_values() == [1, 1, 2, 2]
+
+
+@MODES
+@pytest.mark.parametrize("is_first_run_committed_first", [False, True])
+def test_overlapping_runs_across_a_reload_store_each_row_once(cluster, options, is_first_run_committed_first):
+    table = DeltaTable(cluster)
+    cluster.run_command("ingest", table.dataset, write_text(cluster, "n\n9\n"))
+    table.write_commit({"a": [1, 2, 3]})
+    runs = [table.start_blocked_ingest("ingest.after_selection", *options)]
+    table.write_commit(removed=["a"])
+    table.write_commit({"b": [3, 2], "c": [1]})
+    runs.append(table.start_blocked_ingest("ingest.after_selection", *options))
+    for process, gate in runs if is_first_run_committed_first else runs[::-1]:
+        gate.release_thread()
+        cluster.finish_command(process, expected_status=None)
+    assert table.read_values() == [1, 2, 3, 9]
+
+
+@MODES
+def test_a_compacted_table_is_stored_in_several_ingests_until_it_changes(cluster, options):
+    """A follower divides a table of over 16,384 files or 4 GiB in this way."""
+    table = DeltaTable(cluster)
+    table.write_commit({"old": [1, 2, 3]})
+    table.write_commit({"a": [1], "b": [2], "c": [3]}, ["old"], is_data_change=False)
+    for name in "ab":
+        cluster.run_command("ingest", table.dataset, table.directory / name, *options)
+    table.write_commit({"d": [3, 2]}, ["b", "c"], is_data_change=False)
+    assert REFUSAL in try_command(cluster, "ingest", table.dataset, table.directory / "d", *options).stderr
+    assert table.read_values() == [1, 2]

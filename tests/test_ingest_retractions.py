@@ -4,6 +4,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from support.cluster import Cluster
+from support.commands import try_command, write_text
 from test_add_column import add_column, ingest_text, read_rows
 from test_ingest_skip_stored import Spool
 from upgrade.archives import extract_archive
@@ -169,3 +170,27 @@ def test_the_next_version_is_retracted_in_full_after_it_has_grown(spool, next_va
     assert spool.store_new() == (1, 0)
     retract_files(spool, {"x": [*next_values, 5]}, "--skip-stored")
     assert read_net_values(spool) == []
+
+
+@pytest.mark.parametrize(("options", "first_rack"), [([], 7), (["--set", "rack=0"], 7), ([], 0)], ids=str)
+def test_a_log_that_grew_across_an_added_column_is_retracted_in_two_parts(cluster, options, first_rack):
+    def format_rows(values):
+        return "n,rack\n" + "".join(f"{value},{first_rack if value <= 2 else 7}\n" for value in values)
+
+    spool = Spool(cluster)
+    ingest_text(spool, "log.csv", format_rows([1, 2]), "--drop", "rack")
+    add_column(spool, "rack", "i32", 0)
+    for values in ([1, 2, 3], [1, 2, 3, 4]):
+        ingest_text(spool, "log.csv", format_rows(values), "--skip-stored")
+    if first_rack == 0:  # The file has the stored values.
+        ingest_text(spool, "_old.csv", format_rows(values), "--retract")
+    else:
+        result = try_command(
+            cluster, "ingest", spool.dataset, write_text(cluster, format_rows(values)), "--retract", *options
+        )
+        assert "retract the first 2 rows from one file with --set rack=0" in result.stderr
+        ingest_text(spool, "_first.csv", format_rows([1, 2]), "--retract", "--set", "rack=0")
+        ingest_text(spool, "_second.csv", format_rows([3, 4]), "--retract")
+    ingest_text(spool, "log.csv", format_rows([1, 2, 9, 4]), "--store-rewritten")
+    ingest_text(spool, "log.csv", format_rows([1, 2, 9, 4, 5]), "--skip-stored")
+    assert read_rows(spool, net=True) == [(1, first_rack), (2, first_rack), (4, 7), (5, 7), (9, 7)]

@@ -475,3 +475,13 @@ def test_the_remedy_for_an_edited_file_covers_deleted_records(spool):
     spool.cluster.run_command(*deletion)
     spool.run_ingest()
     assert read_net_values(spool) == [0, 2, 3, 4, 5]
+
+
+def test_a_longer_file_beside_a_stored_one_with_a_long_path_is_refused(spool):
+    name = "/".join(["d" * 200] * 3)
+    (spool.directory / name).mkdir(parents=True)
+    store_file(spool, f"{name}/a.csv", [1, 2])
+    assert "if it is a later version" in try_store_file(spool, f"{name}/b.csv", [1, 2, 3])[1]
+    rename_file(spool, f"{name}/a.csv", f"{name}/b.csv")
+    store_file(spool, f"{name}/b.csv", [1, 2, 3])
+    assert spool.read_values() == [1, 2, 3]

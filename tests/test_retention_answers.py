@@ -115,9 +115,9 @@ def test_undo_restores_the_time_zone(cluster):
         ingest_noon(day, "--timezone", zone)
     cluster.run_command("dataset", "undo", "zones", "2")
     assert ingest_noon(4) == "2026-01-04T11:00:00.000Z"
-    for batch_id in ("1", "3", "4"):
+    for batch_id, zone in {"1": "+01:00", "4": None, "3": None}.items():  # Only 1 and 4 were read in that zone.
         cluster.run_command("dataset", "undo", "zones", batch_id)
-        assert cluster.run_json("dataset", "describe", "zones")["timezone"] is None
+        assert cluster.run_json("dataset", "describe", "zones")["timezone"] == zone
     ingest_noon(5, "--timezone", "+05:00")
     assert ingest_noon(6) == "2026-01-06T07:00:00.000Z"
     # An expiry of all records keeps the zone, and lets the next ingest replace it.

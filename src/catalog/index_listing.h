@@ -33,6 +33,12 @@ struct ListedIngest {
   bool is_undone = false;
 };
 
+// An ingest that stored only the later records of a file, whose earlier version had `continued_checksum`.
+struct ListedGrowth {
+  uint64_t continued_checksum = 0;
+  std::string ingest_id;
+};
+
 // Lists the remembered ingests that have a keyed checksum, and their files.
 struct ListIngestsRequest {
   static constexpr std::string_view kRoute = "/v1/uploads/list-ingests";
@@ -40,6 +46,7 @@ struct ListIngestsRequest {
     bool is_required_ingest_forgotten = false;  // If so, nothing is listed.
     std::vector<ListedIngest> ingests;
     std::vector<ListedDigest> files;
+    std::vector<ListedGrowth> growths;
     std::vector<std::string> retraction_ids;  // Of the ingests with which release 0.4.0 stored a file of retractions.
     uint64_t next_hash = 0;
   };

@@ -116,6 +116,7 @@ const IngestListing* RegistryView::fetch_ingests(const std::string& required_ing
     is_forgotten = page.is_required_ingest_forgotten;
     for (const ListedIngest& ingest : page.ingests) listing.ingests[ingest.digest.ordinal] = ingest;
     listing.files.append_range(page.files);
+    listing.growths.append_range(page.growths);
     retraction_ids.insert_range(page.retraction_ids);
   });
   if (!has_route || is_forgotten) return nullptr;

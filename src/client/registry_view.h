@@ -17,7 +17,8 @@ struct IngestListing {
   std::map<uint64_t, ListedIngest> ingests;         // By ordinal.
   std::vector<ListedDigest> files;                  // Ascending. Each has its ingest in `ingests`.
   std::map<uint64_t, uint64_t> file_record_counts;  // Their sum, by ordinal.
-  std::vector<ListedDigest> retractions;            // Those of `retraction_ids` that are not undone, the oldest first.
+  std::vector<ListedGrowth> growths;
+  std::vector<ListedDigest> retractions;  // Those of `retraction_ids` that are not undone, the oldest first.
 };
 
 // The entries that a client has read of a dataset's file registry.

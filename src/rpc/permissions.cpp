@@ -68,6 +68,8 @@ constexpr auto kPermissions = std::to_array<Permission>({
     {"POST /v1/uploads/describe", kIngest, "dataset.ingest"},
     {"POST /v1/uploads/extend", kIngest, "dataset.ingest"},
     {"POST /v1/uploads/list-devices", kIngest, "dataset.ingest"},
+    {"POST /v1/uploads/list-first-records", kIngest, "dataset.ingest"},
+    {"POST /v1/uploads/list-ingests", kIngest, "dataset.ingest"},
     {"POST /v1/uploads/list-untracked", kIngest, "dataset.ingest"},
     {"POST /v1/uploads/open", kIngest, "dataset.ingest"},
     {"POST /v1/uploads/read-registry", kIngest, "dataset.ingest"},

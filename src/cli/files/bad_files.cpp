@@ -35,7 +35,8 @@ ReadResult try_read_files(std::span<const InputFile> files, InputOptions options
   return result;
 }
 
-// Returns the files that are valid alone, and give an error that ends with `reason` when they are read with `files[index]`.
+// Returns the files that are valid alone, and give an error that ends with `reason` when they are read with
+// `files[index]`.
 std::vector<size_t> list_conflicting_files(std::span<const InputFile> files, size_t index, std::string_view reason,
                                            const InputOptions& options) {
   std::vector<size_t> indexes;

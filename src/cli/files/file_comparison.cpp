@@ -176,6 +176,24 @@ std::vector<RegistryMatch> list_stored_prefixes(const TrackedFile& file, std::sp
   return matches;
 }
 
+bool has_default_values(const TrackedFile& file, const FileVersion& version, const InputOptions& options) {
+  if (version.added_column_count == file.records.added_column_count) return true;
+  const size_t first_word = file.get_records(version.added_column_count).word_count - 1;
+  const std::vector defaults(std::from_range, options.schema.value().default_values |
+                                                  std::views::drop(version.added_column_count) | std::views::join);
+  bool has_defaults = true;
+  uint64_t remaining_count = version.record_count;
+  read_blocks_in_order(file, options, [&](BlockView& block) {
+    const size_t row_count = std::min<uint64_t>(block.get_row_count(), remaining_count);
+    remaining_count -= row_count;
+    for (const auto [index, value] : std::views::enumerate(defaults)) {
+      const std::span words(block.get_words(first_word + index), row_count);
+      has_defaults &= std::ranges::count(words, value) == std::ssize(words);
+    }
+  });
+  return has_defaults;
+}
+
 std::set<uint64_t> select_checksums(const TrackedFile& file, uint64_t record_count, const InputOptions& options,
                                     const std::function<bool(uint64_t)>& is_selected) {
   std::set<uint64_t> checksums;

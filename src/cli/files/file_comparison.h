@@ -25,6 +25,9 @@ bool may_be_start_of(const TrackedFile& file, const FileVersion& longer_version)
 // ones.
 std::vector<RegistryMatch> list_stored_prefixes(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
                                                 const RegistryView& registry, const InputOptions& options);
+// Returns whether the first records of `file`, which `version` has, have the default in each column that was added
+// since.
+bool has_default_values(const TrackedFile& file, const FileVersion& version, const InputOptions& options);
 // Returns the selected checksums of the first `record_count` records of `file`.
 std::set<uint64_t> select_checksums(const TrackedFile& file, uint64_t record_count, const InputOptions& options,
                                     const std::function<bool(uint64_t)>& is_selected);

@@ -6,8 +6,10 @@
 #include "base/failpoint.h"
 #include "base/hash.h"
 #include "cli/files/repeated_traffic.h"
+#include "cli/files/replacement.h"
 #include "cli/files/retractions.h"
 #include "cli/files/stored_devices.h"
+#include "cli/files/table_sources.h"
 #include "cli/files/version_history.h"
 #include "cli/terminal.h"
 
@@ -166,6 +168,7 @@ class IngestAttempt {
       guard.keys.append_range(list_guard_keys(file, registry));
       if (!file.unterminated_text.empty()) guard.keys.push_back(make_text_sizes_key());
     }
+    guard.keys.append_range(list_table_guard_keys(selection_.files, registry));
     return guard;
   }
 
@@ -225,7 +228,7 @@ class IngestAttempt {
         check_files_not_grown(selection_.files, registry, fixed_options_, request_.thread_count);
       }
       if (!request_.replaced_id.empty())
-        check_replaced_files(selection_.files, registry, request_.dataset, request_.replaced_id);
+        check_replaced_files(selection_.files, registry, request_.dataset, request_.replaced_id, fixed_options_);
       check_device_names(registry);
       if (const auto receipt = commit_batch(registry, registry)) return receipt;
       const std::optional<DatasetDefaults> defaults = describe_ingest_target(cluster_, request_.dataset).defaults;

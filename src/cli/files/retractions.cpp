@@ -65,6 +65,30 @@ std::vector<RegistryKey> list_sample_page_keys(const FileVersion& retraction) {
   return keys;
 }
 
+// Exists, in each schema, for a grown file with a TrackedFile::defaulted_prefix, which its version has as
+// `record_count` and `added_column_count`.
+RegistryKey make_defaulted_prefix_key(RecordDigest digest) {
+  return hash_key_text(format_text("defaulted prefix {} {}", digest.count, digest.checksum));
+}
+
+const FileVersion* fetch_defaulted_prefix(RecordDigest digest, RegistryView& registry) {
+  const RegistryKey key = make_defaulted_prefix_key(digest);
+  registry.fetch_entries({&key, 1});
+  const RegistryMatch* match = registry.find_entry(key);
+  return match == nullptr || match->is_undone ? nullptr : &match->version.value();
+}
+
+// Returns the --set options that give the default to the added columns after the first `added_column_count`.
+std::string format_default_options(const Schema& schema, size_t added_column_count) {
+  std::string options;
+  for (size_t index = added_column_count; index < schema.default_values.size(); ++index) {
+    const Column& column = schema.columns[schema.get_original_column_count() + index];
+    const Json value = format_json_value(column.type, schema.default_values[index]);
+    options += format_text(" --set {}={}", column.name, format_json(value));
+  }
+  return options;
+}
+
 uint64_t hash_retraction_id(const std::string& ingest_id) { return hash_bytes(view_bytes(ingest_id)); }
 
 std::optional<RecordDigest> find_cancelled_digest(const FileRecords& records) {
@@ -371,23 +395,37 @@ bool cancels_successor(const TrackedFile& file, const RegistryView& registry) {
   return false;
 }
 
+void find_defaulted_prefix(TrackedFile& file, const FileVersion& version, RegistryView& registry,
+                           const InputOptions& options) {
+  if (file.earlier_records.empty()) return;
+  const FileVersion* prefix = has_default_values(file, version, options)
+                                  ? fetch_defaulted_prefix({version.record_count, version.checksum}, registry)
+                                  : &version;
+  if (prefix != nullptr) file.defaulted_prefix = {prefix->record_count, prefix->added_column_count};
+}
+
 void check_retractions_match_schema(std::span<const TrackedFile> files, RegistryView& registry, const Schema& schema) {
   for (const TrackedFile& file : files) {
-    if (file.earlier_records.empty() || !file.earlier_records.front().omits_values) continue;
+    if (file.earlier_records.empty() || file.records.negated_count == 0) continue;
+    const FileRecords& original = file.earlier_records.front();
+    if (const FileVersion* prefix = fetch_defaulted_prefix({original.count, original.negated_checksum}, registry)) {
+      throw_error(ErrorCode::kInvalidInput,
+                  "{0} retracts a file whose first {1} records were stored before `dataset add-column`, and have the "
+                  "default in an added column, so nothing is stored; retract the first {1} rows from one file with{2}, "
+                  "and the others from a second file, and then ingest any corrected version with --store-rewritten; to "
+                  "store these retractions as they are, {3}",
+                  file.input.path, prefix->record_count, format_default_options(schema, prefix->added_column_count),
+                  kWholeFileRemedy);
+    }
+    if (!original.omits_values) continue;
     for (size_t count = file.records.added_column_count + 1; count-- > 0;) {
       if (!has_original_file(file.get_records(count), registry)) continue;
       if (!file.get_records(count).omits_values) break;
-      std::string options;
-      for (size_t index = count; index < file.records.added_column_count; ++index) {
-        const Column& column = schema.columns[schema.get_original_column_count() + index];
-        const Json value = format_json_value(column.type, schema.default_values[index]);
-        options += format_text(" --set {}={}", column.name, format_json(value));
-      }
       throw_error(ErrorCode::kInvalidInput,
                   "{} retracts a file that was stored before `dataset add-column`, but differs from the default in an "
                   "added column, so nothing is stored; to cancel that file, pass{}, and to store these retractions as "
                   "they are, {}",
-                  file.input.path, options, kWholeFileRemedy);
+                  file.input.path, format_default_options(schema, count), kWholeFileRemedy);
     }
   }
 }
@@ -404,6 +442,11 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
   for (const TrackedFile& file : files) {
     for (uint32_t count = 0; count <= file.records.added_column_count; ++count) {
       const FileRecords& records = file.get_records(count);
+      if (const auto& prefix = file.defaulted_prefix) {
+        entries.push_back(
+            {make_defaulted_prefix_key({records.count, records.checksum}),
+             FileVersion{.added_column_count = prefix->second, .record_count = prefix->first, .ingest_id = ingest_id}});
+      }
       std::set<RecordDigest> stored_digests;
       for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(records.make_version(), registry)) {
         if (std::ranges::all_of(digests, has_retraction)) stored_digests.insert_range(digests);

@@ -79,6 +79,9 @@ class RetractionIndex {
 // Returns whether `file` cancels the next version of a retracted file, and so continues no earlier retraction.
 bool cancels_successor(const TrackedFile& file, const RegistryView& registry);
 
+// Sets `defaulted_prefix` of a `file` whose first records are omitted, since they are those of `version`.
+void find_defaulted_prefix(TrackedFile& file, const FileVersion& version, RegistryView& registry,
+                           const InputOptions& options);
 // Requires that no file retracts one from before a column was added, with other values than that column's default.
 void check_retractions_match_schema(std::span<const TrackedFile> files, RegistryView& registry, const Schema& schema);
 

@@ -3,11 +3,11 @@
 #include <ranges>
 
 #include "base/failpoint.h"
-#include "base/hash.h"
 #include "catalog/digest_name.h"
 #include "cli/files/ingest_digests.h"
 #include "cli/files/live_versions.h"
 #include "cli/files/overwritten_versions.h"
+#include "cli/files/replacement.h"
 #include "cli/files/retractions.h"
 #include "cli/files/stored_prefix.h"
 #include "cli/files/table_sources.h"
@@ -20,11 +20,6 @@ std::vector<TrackedFile> list_earlier_views(std::span<const TrackedFile> files) 
   return files | std::views::transform(&TrackedFile::list_earlier_views) | std::views::join |
          std::ranges::to<std::vector>();
 }
-
-// Exists for an ingest of several files that --skip-stored selected. Its version has their number as `record_count`,
-// the first paths as `path`, the hash and file count of each table as `scattered_checksums`, and the tables'
-// `directory_hash` as `record_samples`.
-RegistryKey make_selection_key(const std::string& ingest_id) { return hash_key_text("selection " + ingest_id); }
 
 // Fetches the retractions of `files` and of their predecessors, and sets `predecessor_retraction_ids`.
 void find_predecessor_retractions(std::span<TrackedFile> files, RegistryView& registry) {
@@ -256,6 +251,7 @@ void find_stored_records(std::span<TrackedFile> files, RegistryView& registry, c
     file->stored_record_count = version.record_count;
     file->stored_checksum = version.checksum;
     file->stored_added_column_count = version.added_column_count;
+    find_defaulted_prefix(*file, version, registry, options);
     grown_versions[first_checksum].push_back({.version = file->make_version("")});
     if (!version.path.empty() && version.path != file->input.canonical_path)
       notes.insert(format_text("the first {} records of {} are omitted, since they were stored from {}",
@@ -270,8 +266,14 @@ bool is_content_stored(const TrackedFile& file, const RegistryView& registry) {
   const InputFile& input = file.input;
   const RegistryMatch* match = registry.find_entry(file.make_first_record_key());
   if (input.table_directory.empty() || input.provenance.may_be_rewritten) return true;
-  return find_path_version(file, registry) != nullptr || match == nullptr ||
-         !input.table_version->file_paths.contains(match->version.value().path);
+  if (find_path_version(file, registry) != nullptr || match == nullptr ||
+      !input.table_version->file_paths.contains(match->version.value().path))
+    return true;
+  // Another host, or other partition fields, give the same file another path key.
+  return std::ranges::any_of(
+      list_related_versions(file.records.make_version(), file, registry), [&](const auto& other) {
+        return other.version->path == input.canonical_path && other.version->checksum == file.records.checksum;
+      });
 }
 
 // A release before feature version 7, which stores no `host_hash`, may have read other values from the same bytes.
@@ -410,28 +412,6 @@ SkippedFiles describe_skipped_files(std::span<const TrackedFile> files, Registry
   return skipped;
 }
 
-struct TableFiles {
-  uint64_t count = 0;
-  uint32_t directory_hash = 0;
-  bool is_whole = false;  // They are all current files of the table.
-};
-
-// Returns the numbers of the `files` that belong to tables, by the hash of the table's ID, or else of its directory.
-std::multimap<uint64_t, TableFiles> count_table_files(std::span<const TrackedFile> files) {
-  std::map<std::string, std::vector<const InputFile*>> inputs;  // By directory, since a copy has the same ID.
-  for (const TrackedFile& file : files) {
-    if (file.input.table_version != nullptr) inputs[file.input.table_directory].push_back(&file.input);
-  }
-  std::multimap<uint64_t, TableFiles> tables;
-  for (const auto& [directory, table_inputs] : inputs) {
-    const LoggedTableVersion& version = *table_inputs.front()->table_version;
-    tables.emplace(hash_bytes(view_bytes(version.table_id.empty() ? directory : version.table_id)),
-                   TableFiles{table_inputs.size(), static_cast<uint32_t>(hash_bytes(view_bytes(directory))),
-                              table_inputs.size() == version.file_paths.size()});
-  }
-  return tables;
-}
-
 }  // namespace
 
 SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& registry, InputOptions options,
@@ -462,6 +442,7 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
   // In this order, a file that another ingest stores meanwhile cannot appear to have grown from its own version.
   fetch_versions(files, registry);
   fetch_content_entries(files, registry);
+  exempt_initial_versions(files, registry);
   const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry, options);
   for (TrackedFile& file : files) file.input.provenance.may_be_rewritten |= reinserted_files.contains(&file);
   select_stored_views(files, registry, options, thread_count);
@@ -516,6 +497,7 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
   find_predecessor_retractions(files, registry);
   fetch_removed_histories(files, registry);
   check_readings_unchanged(files, registry);
+  exempt_initial_versions(files, registry);
   const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry, options);
   std::vector<const TrackedFile*> new_files;
   RetractionIndex retractions(registry);
@@ -595,48 +577,13 @@ void find_repeated_versions(std::span<TrackedFile> files, const RegistryView& re
   }
 }
 
-void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,
-                          const std::string& replaced_id) {
-  const RegistryKey key = make_selection_key(replaced_id);
-  registry.fetch_entries({&key, 1});
-  if (const RegistryMatch* selection = registry.find_entry(key)) {
-    const FileVersion& version = selection->version.value();
-    // A whole table replaces exactly its own files, whose number a compaction or an append has changed.
-    std::multimap<uint64_t, TableFiles> tables = count_table_files(files);
-    uint64_t stored_count = version.record_count;
-    uint64_t named_count = files.size();
-    for (const auto [words, directory_hash] :
-         std::views::zip(version.scattered_checksums | std::views::chunk(2), version.record_samples)) {
-      auto table = tables.find(words.front());
-      if (table == tables.end())  // A table that was created again has another ID.
-        table =
-            std::ranges::find(tables, directory_hash, [](const auto& entry) { return entry.second.directory_hash; });
-      if (table == tables.end() || !table->second.is_whole) continue;
-      stored_count -= words.back();
-      named_count -= tables.extract(table).mapped().count;
-    }
-    check_input(named_count >= stored_count,
-                "--replace would remove all {0} files of batch \"{1}\" ({2}), but the input lacks {3}, so nothing is "
-                "stored; name all of them, or ingest the earlier version of a corrected file with --retract, and then "
-                "the new one without --replace; `tercet dataset undo {4} {1}` removes them all",
-                version.record_count, replaced_id, version.path, stored_count - named_count, dataset);
-  }
-  for (const TrackedFile& file : files) {
-    const RegistryMatch* previous = find_path_version(file, registry);
-    if (previous == nullptr) continue;
-    const FileVersion& version = previous->version.value();
-    check_input(!version.is_appended || is_retracted(version, registry),
-                "{} was stored in parts by {}, and --replace removes only one batch, so nothing is stored; ingest its "
-                "earlier version from another path with --retract, and then the new one without --replace",
-                file.input.path, describe_ingests(version));
-  }
-}
-
 std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const RegistryView& registry,
                                             const std::string& ingest_id, bool is_selection) {
   RegistryUpdate update(registry);
   update.add_entries(list_retraction_entries(files, registry, ingest_id));
   update.add_entries(list_range_entries(files));
+  update.add_entries(list_initial_version_entries(files, registry));
+  update.add_entries(list_removal_entries(files, registry, ingest_id));
   std::set<uint32_t> text_sizes;
   for (const TrackedFile* file : sort_by_record_count(files)) {
     update.add_stored_file(*file, ingest_id);
@@ -651,17 +598,7 @@ std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const 
     update.add_entries(
         {{make_text_sizes_key(), FileVersion{.record_samples = {text_sizes.begin(), text_sizes.end()}}}});
   }
-  if (is_selection && files.size() > 1) {
-    const std::string paths =
-        format_text("{:.200}, {:.200}{}", files[0].input.path, files[1].input.path, files.size() > 2 ? ", ..." : "");
-    constexpr size_t kMaxTableCount = 256;  // An entry must fit a page of the index.
-    FileVersion selection{.record_count = files.size(), .path = paths.substr(0, kMaxRegistryPathBytes)};
-    for (const auto& [table_hash, table] : count_table_files(files) | std::views::take(kMaxTableCount)) {
-      selection.scattered_checksums.append_range(std::array{table_hash, table.count});
-      selection.record_samples.push_back(table.directory_hash);
-    }
-    update.add_entries({{make_selection_key(ingest_id), std::move(selection)}});
-  }
+  if (is_selection && files.size() > 1) update.add_entries({make_selection_entry(files, ingest_id)});
   return update.take_entries();
 }
 

@@ -28,10 +28,6 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
 void check_batch_not_forgotten(std::span<TrackedFile> files, RegistryView& registry, const std::string& ingest_id);
 // For such an ingest. Sets `repeated_checksum`.
 void find_repeated_versions(std::span<TrackedFile> files, const RegistryView& registry, const InputOptions& options);
-// Requires that replacing the ingest `replaced_id` by `files` neither removes other files nor stores rows twice. It
-// follows check_files_not_grown or check_batch_not_forgotten.
-void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,
-                          const std::string& replaced_id);
 
 // Returns the entries for the ingest of `files`, which one of the functions above has compared with `registry`.
 // `is_selection` says that remove_stored_files, and not the user, chose them.

@@ -27,7 +27,8 @@ bool may_continue_stored_file(const TrackedFile& file, std::span<const RegistryM
   std::vector<FileVersion> other_versions(std::from_range, versions | std::views::reverse);
   std::ranges::stable_sort(other_versions, std::greater(), &FileVersion::record_count);
   std::erase_if(other_versions, [&](const FileVersion& version) {
-    if (!is_local_version(version, file, version.path)) return true;
+    // Without its path, which may be too long, nothing shows that the stored file has changed.
+    if (version.path.empty() || !is_local_version(version, file, version.path)) return true;
     if (!is_unchanged_at_own_path(version)) return false;
     unchanged_versions.push_back(version);
     return true;

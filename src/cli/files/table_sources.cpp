@@ -1,5 +1,6 @@
 #include "cli/files/table_sources.h"
 
+#include "base/hash.h"
 #include "cli/files/file_comparison.h"
 #include "cli/files/live_versions.h"
 #include "cli/files/retractions.h"
@@ -159,6 +160,58 @@ void find_reloaded_files(std::span<const TrackedFile> files, RegistryView& regis
   }
 }
 
+// Has the ID of an ingest that may have stored rows of `file` from a later file of its table, although `file` itself
+// was not stored.
+RegistryKey make_removal_key(const TrackedFile& file) { return hash_key_text("removed " + file.identity); }
+
+// Returns the latest removed files of each partition that may have had rows of `files`, and that have no version.
+std::vector<TrackedFile> list_unstored_sources(std::span<const TrackedFile> files, const RegistryView& registry) {
+  std::map<const std::vector<std::string>*, const TrackedFile*> partitions;  // The file with the most sources.
+  for (const TrackedFile& file : files) {
+    if (file.input.provenance.source_count == 0) continue;
+    const TrackedFile*& latest = partitions[file.input.provenance.removed_paths.get()];
+    if (latest == nullptr || latest->input.provenance.source_count < file.input.provenance.source_count) latest = &file;
+  }
+  std::vector<TrackedFile> sources;
+  for (const auto& [paths, file] : partitions) {
+    const size_t max_count = std::max<size_t>(kMaxRegistryRequestSize / partitions.size(), 1);
+    for (const std::string& path : std::span(*paths).first(file->input.provenance.source_count) | std::views::reverse |
+                                       std::views::take(max_count)) {
+      TrackedFile source = file->make_sibling(path);
+      if (find_path_version(source, registry) == nullptr && !file->input.table_version->file_paths.contains(path))
+        sources.push_back(std::move(source));
+    }
+  }
+  return sources;
+}
+
+// Adds the `files` that another ingest has seen removed from their table.
+void find_removed_files(std::span<const TrackedFile> files, RegistryView& registry,
+                        std::set<const TrackedFile*>& matching_files) {
+  std::vector keys(std::from_range, list_unstored_sources(files, registry) | std::views::transform(make_removal_key));
+  auto table_files = std::views::filter(files, [&](const TrackedFile& file) {
+    return file.input.table_version != nullptr && find_path_version(file, registry) == nullptr;
+  });
+  keys.append_range(table_files | std::views::transform(make_removal_key));
+  registry.fetch_entries(keys);
+  for (const TrackedFile& file : table_files) {
+    if (may_have_live_records(registry.find_entry(make_removal_key(file)))) matching_files.insert(&file);
+  }
+}
+
+// Returns a key for the current files of each table that has a rewritten one among `files`.
+std::map<const LoggedTableVersion*, RegistryKey> make_version_keys(std::span<const TrackedFile> files) {
+  std::map<const LoggedTableVersion*, RegistryKey> keys;
+  for (const TrackedFile& file : files) {
+    const LoggedTableVersion* version = file.input.table_version.get();
+    if (version == nullptr || !file.input.provenance.may_be_rewritten || keys.contains(version)) continue;
+    uint64_t hash = 0;
+    for (const std::string& path : version->file_paths) hash = hash_bytes(view_bytes(path), hash);
+    keys[version] = hash_key_text(format_text("initial version {}", hash));
+  }
+  return keys;
+}
+
 // Counts the current files in the directory of `file` that were stored or skipped, by the checksum of their records.
 std::map<uint64_t, size_t> count_known_siblings(const TrackedFile& file, RegistryView& registry) {
   const std::string prefix = Path(file.input.canonical_path).remove_filename();
@@ -175,6 +228,24 @@ std::map<uint64_t, size_t> count_known_siblings(const TrackedFile& file, Registr
 }
 
 }  // namespace
+
+void exempt_initial_versions(std::span<TrackedFile> files, RegistryView& registry) {
+  const std::map<const LoggedTableVersion*, RegistryKey> keys = make_version_keys(files);
+  registry.fetch_entries(std::vector(std::from_range, keys | std::views::values));
+  for (TrackedFile& file : files) {
+    const auto key = keys.find(file.input.table_version.get());
+    if (key != keys.end() && registry.find_entry(key->second) != nullptr)
+      file.input.provenance.may_be_rewritten = false;
+  }
+}
+
+std::vector<RegistryEntry> list_initial_version_entries(std::span<const TrackedFile> files,
+                                                        const RegistryView& registry) {
+  std::vector<RegistryEntry> entries;
+  if (registry.get_position().created_sequence != 0) return entries;
+  for (const RegistryKey& key : make_version_keys(files) | std::views::values) entries.push_back({.key = key});
+  return entries;
+}
 
 std::set<const TrackedFile*> find_files_with_stored_sources(std::span<const TrackedFile> files, RegistryView& registry,
                                                             const InputOptions& options) {
@@ -210,6 +281,7 @@ std::set<const TrackedFile*> find_files_with_stored_sources(std::span<const Trac
     }
     comparison.compare_pending_parts();
   }
+  find_removed_files(files, registry, matching_files);
   find_reloaded_files(files, registry, options, matching_files);
   return matching_files;
 }
@@ -241,6 +313,26 @@ std::vector<RegistryEntry> list_range_entries(std::span<const TrackedFile> files
     entries.push_back({make_range_key(file), std::move(version)});
   }
   return entries;
+}
+
+std::vector<RegistryEntry> list_removal_entries(std::span<const TrackedFile> files, const RegistryView& registry,
+                                                const std::string& ingest_id) {
+  std::vector<RegistryEntry> entries;
+  for (const TrackedFile& source : list_unstored_sources(files, registry)) {
+    const RegistryKey key = make_removal_key(source);
+    if (!may_have_live_records(registry.find_entry(key)))
+      entries.push_back({key, FileVersion{.record_count = 1, .ingest_id = ingest_id}});
+  }
+  return entries;
+}
+
+std::vector<RegistryKey> list_table_guard_keys(std::span<const TrackedFile> files, const RegistryView& registry) {
+  std::vector keys(std::from_range,
+                   list_unstored_sources(files, registry) | std::views::transform(&TrackedFile::make_path_key));
+  for (const TrackedFile& file : files) {
+    if (file.input.table_version != nullptr) keys.push_back(make_removal_key(file));
+  }
+  return keys;
 }
 
 bool may_have_unknown_sources(const TrackedFile& file, const RegistryView& registry) {

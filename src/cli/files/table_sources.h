@@ -7,6 +7,11 @@
 
 namespace tercet {
 
+// Clears `may_be_rewritten` of the `files` whose table still has the version from which the dataset was created.
+void exempt_initial_versions(std::span<TrackedFile> files, RegistryView& registry);
+// Returns the entries that record those versions, if the ingest of `files` creates the dataset.
+std::vector<RegistryEntry> list_initial_version_entries(std::span<const TrackedFile> files,
+                                                        const RegistryView& registry);
 // Returns the `files` that may repeat rows of a file that their table has removed, and whose records the dataset has.
 // It follows fetch_versions.
 std::set<const TrackedFile*> find_files_with_stored_sources(std::span<const TrackedFile> files, RegistryView& registry,
@@ -16,6 +21,12 @@ std::set<const TrackedFile*> find_files_with_stored_sources(std::span<const Trac
 void check_reloaded_copies(std::span<const TrackedFile* const> files, RegistryView& registry);
 // Returns the entries that keep the log's statistics of `files` beyond its cleanup.
 std::vector<RegistryEntry> list_range_entries(std::span<const TrackedFile> files);
+// Returns the entries that mark the removed files whose rows `files` may have, and that are not stored. An overlapping
+// ingest, which has read an earlier version of the log, may be about to store one.
+std::vector<RegistryEntry> list_removal_entries(std::span<const TrackedFile> files, const RegistryView& registry,
+                                                const std::string& ingest_id);
+// Returns the keys that such an ingest changes, whichever of the two commits first.
+std::vector<RegistryKey> list_table_guard_keys(std::span<const TrackedFile> files, const RegistryView& registry);
 // Returns whether `file` may have rows of any stored file, including one that the log no longer names.
 bool may_have_unknown_sources(const TrackedFile& file, const RegistryView& registry);
 [[noreturn]] void refuse_moved_rows(const TrackedFile& file);

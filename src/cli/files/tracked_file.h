@@ -121,6 +121,9 @@ struct TrackedFile {
   uint64_t stored_record_count = 0;
   uint64_t stored_checksum = 0;
   uint32_t stored_added_column_count = 0;
+  // If some of those were stored with the default of an added column, which the file does not have: their count, and
+  // the `added_column_count` of that time.
+  std::optional<std::pair<uint64_t, uint32_t>> defaulted_prefix;
   uint64_t repeated_checksum = 0;  // Of the version at its path, if it starts with that, but is stored in full.
   // Of the ingests that cancelled an earlier version.
   std::set<std::string> predecessor_retraction_ids;

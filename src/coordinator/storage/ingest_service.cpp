@@ -47,7 +47,17 @@ bool may_set_timezone(const Dataset& dataset, const CommitIngest& change) {
   if (dataset.timezone == change.provenance.timezone || dataset.totals.record_count == 0) return true;
   if (!change.undo) return false;
   const IngestRecord& replaced = get_ingest(change.undo->undone_ingest.value());
-  return dataset.totals.record_count == replaced.record_count || dataset.replaced_timezones.contains(replaced.sequence);
+  const auto earlier_zone = dataset.replaced_timezones.find(replaced.sequence);
+  return dataset.totals.record_count == replaced.record_count ||
+         (earlier_zone != dataset.replaced_timezones.end() && earlier_zone->second != dataset.timezone);
+}
+
+// An ingest that was read in the dataset's zone sets it again, so that the undo of an earlier one does not remove it.
+std::string choose_timezone(const Dataset& dataset, const CommitIngest& change) {
+  constexpr ptrdiff_t kMaxRepeatCount = 16;  // Each is an entry of the catalog.
+  if (!change.provenance.timezone.empty()) return may_set_timezone(dataset, change) ? change.provenance.timezone : "";
+  const ptrdiff_t repeat_count = std::ranges::count(dataset.replaced_timezones | std::views::values, dataset.timezone);
+  return change.undo || repeat_count < kMaxRepeatCount ? dataset.timezone : "";
 }
 
 void check_commit_memory(uint64_t memory_bytes, uint64_t file_count) {
@@ -343,7 +353,7 @@ void IngestService::append_ingest(CommitIngest change, const CommitUploadRequest
   ingest.commit_time = get_unix_milliseconds();
   for (const DatasetGroup& group : change.groups) ingest.record_count += group.info.record_count;
   const Dataset* dataset = catalog_.get_catalog().find_dataset(change.dataset);
-  if (dataset != nullptr && !may_set_timezone(*dataset, change)) change.provenance.timezone.clear();
+  if (dataset != nullptr) change.provenance.timezone = choose_timezone(*dataset, change);
   const Word watermark = get_ingest_watermark(dataset);
   const auto is_expired = [&](const DatasetGroup& group) { return group.info.time_bounds.maximum < watermark; };
   // An expired file must not fail every later ingest of its directory.

@@ -159,8 +159,11 @@ ListIngestsRequest::Response RegistryService::list_ingests(const ListIngestsRequ
     if (const auto* file = std::get_if<IngestedFile>(&value.content); file != nullptr && file->digest.keyed_checksum)
       response.files.push_back({file->digest.record_count, *file->digest.keyed_checksum, key.ordinal});
     const auto* registry_value = std::get_if<RegistryValue>(&value.content);
-    if (registry_value != nullptr && registry_value->version && has_only_ingest_id(*registry_value->version))
-      response.retraction_ids.push_back(registry_value->version->ingest_id);
+    if (registry_value == nullptr || !registry_value->version) return;
+    const FileVersion& version = *registry_value->version;
+    if (has_only_ingest_id(version)) response.retraction_ids.push_back(version.ingest_id);
+    if (version.is_appended && !version.path.empty() && !version.scattered_checksums.empty())
+      response.growths.push_back({version.scattered_checksums.front(), version.ingest_id});
   });
   return response;
 }

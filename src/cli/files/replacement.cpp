@@ -1,0 +1,161 @@
+#include "cli/files/replacement.h"
+
+#include "base/hash.h"
+#include "cli/files/file_comparison.h"
+#include "cli/files/live_versions.h"
+#include "cli/files/table_sources.h"
+#include "cli/files/version_history.h"
+
+namespace tercet {
+namespace {
+
+// Exists for an ingest of several files that --skip-stored selected. Its version has their number as `record_count`,
+// the first paths as `path`, the hash and file count of each table as `scattered_checksums`, and the tables'
+// `directory_hash` as `record_samples`.
+RegistryKey make_selection_key(const std::string& ingest_id) { return hash_key_text("selection " + ingest_id); }
+
+struct TableFiles {
+  uint64_t count = 0;
+  uint32_t directory_hash = 0;
+  bool is_whole = false;  // They are all current files of the table.
+};
+
+// Returns the numbers of the `files` that belong to tables, by the hash of the table's ID, or else of its directory.
+std::multimap<uint64_t, TableFiles> count_table_files(std::span<const TrackedFile> files) {
+  std::map<std::string, std::vector<const InputFile*>> inputs;  // By directory, since a copy has the same ID.
+  for (const TrackedFile& file : files) {
+    if (file.input.table_version != nullptr) inputs[file.input.table_directory].push_back(&file.input);
+  }
+  std::multimap<uint64_t, TableFiles> tables;
+  for (const auto& [directory, table_inputs] : inputs) {
+    const LoggedTableVersion& version = *table_inputs.front()->table_version;
+    tables.emplace(hash_bytes(view_bytes(version.table_id.empty() ? directory : version.table_id)),
+                   TableFiles{table_inputs.size(), static_cast<uint32_t>(hash_bytes(view_bytes(directory))),
+                              table_inputs.size() == version.file_paths.size()});
+  }
+  return tables;
+}
+
+// Returns the number of `files` outside tables that stand for no file of the ingest. It is 0 if none has the path or the
+// start of one, since all may then be corrected copies.
+size_t count_other_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& ingest_id) {
+  fetch_versions(files, registry);
+  size_t file_count = 0;
+  std::set<std::pair<uint64_t, std::string>> originals;  // Only the parts of an export can have the same records.
+  for (const TrackedFile& file : files) {
+    if (file.input.table_version != nullptr) continue;
+    ++file_count;
+    const auto add_original = [&](const FileVersion& version) {
+      return version.ingest_id == ingest_id &&
+             originals.emplace(version.checksum, file.input.export_schema ? file.input.path : "").second;
+    };
+    const RegistryMatch* previous = find_path_version(file, registry);
+    if (previous != nullptr && add_original(previous->version.value())) continue;
+    for (const auto& [version, is_undone] : list_predecessors(file, registry)) {
+      if (may_start_with(file, version.value()) && add_original(*version)) break;
+    }
+  }
+  return originals.empty() ? 0 : file_count - originals.size();
+}
+
+void check_selection_named(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,
+                          const std::string& replaced_id) {
+  const RegistryKey key = make_selection_key(replaced_id);
+  registry.fetch_entries({&key, 1});
+  if (const RegistryMatch* selection = registry.find_entry(key)) {
+    const FileVersion& version = selection->version.value();
+    // A whole table replaces exactly its own files, whose number a compaction or an append has changed.
+    std::multimap<uint64_t, TableFiles> tables = count_table_files(files);
+    uint64_t stored_count = version.record_count;
+    uint64_t named_count = files.size() - count_other_files(files, registry, replaced_id);
+    for (const auto [words, directory_hash] :
+         std::views::zip(version.scattered_checksums | std::views::chunk(2), version.record_samples)) {
+      auto table = tables.find(words.front());
+      if (table == tables.end())  // A table that was created again has another ID.
+        table =
+            std::ranges::find(tables, directory_hash, [](const auto& entry) { return entry.second.directory_hash; });
+      if (table == tables.end() || !table->second.is_whole) continue;
+      stored_count -= words.back();
+      named_count -= tables.extract(table).mapped().count;
+    }
+    check_input(named_count >= stored_count,
+                "--replace would remove all {0} files of batch \"{1}\" ({2}), but the input lacks {3}, so nothing is "
+                "stored; name all of them at their paths, or ingest the earlier version of a corrected file with --retract, and then "
+                "the new one without --replace; `tercet dataset undo {4} {1}` removes them all",
+                version.record_count, replaced_id, version.path, stored_count - named_count, dataset);
+  }
+}
+
+// Returns whether the dataset has a file partly from `ingest`, and partly from another.
+bool has_partial_file(const ListedIngest& ingest, const IngestListing& listing) {
+  const auto file_record_count = listing.file_record_counts.find(ingest.digest.ordinal);
+  if (file_record_count == listing.file_record_counts.end()) return false;
+  if (file_record_count->second > ingest.digest.record_count) return true;
+  std::set<uint64_t> checksums;
+  for (const ListedDigest& file : listing.files) {
+    if (file.ordinal == ingest.digest.ordinal) checksums.insert(file.checksum);
+  }
+  std::set<std::string_view> later_ids;
+  for (const auto& [checksum, ingest_id] : listing.growths) {
+    if (checksums.contains(checksum)) later_ids.insert(ingest_id);
+  }
+  return std::ranges::any_of(listing.ingests | std::views::values, [&](const ListedIngest& later) {
+    return later.digest.ordinal > ingest.digest.ordinal && !later.is_undone && later_ids.contains(later.id);
+  });
+}
+
+// Requires that no other ingest than the replaced one has stored rows of the `files` that belong to tables.
+void check_tables_replaced(std::span<const TrackedFile> files, RegistryView& registry, const std::string& replaced_id,
+                           const InputOptions& options) {
+  const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry, options);
+  for (const TrackedFile& file : files) {
+    const RegistryMatch* previous = file.input.table_version ? find_path_version(file, registry) : nullptr;
+    if (previous != nullptr) fetch_retractions({&previous->version.value(), 1}, registry);
+    check_input(previous == nullptr ? !reinserted_files.contains(&file) : is_removed_version(*previous, registry),
+                "--replace removes only batch \"{}\", but another batch may have stored rows of {}, so nothing is "
+                "stored; ingest its Delta Lake table into a new dataset, or first undo the table's other batches",
+                replaced_id, file.input.path);
+  }
+}
+
+}  // namespace
+
+RegistryEntry make_selection_entry(std::span<const TrackedFile> files, const std::string& ingest_id) {
+    const std::string paths =
+        format_text("{:.200}, {:.200}{}", files[0].input.path, files[1].input.path, files.size() > 2 ? ", ..." : "");
+    constexpr size_t kMaxTableCount = 256;  // An entry must fit a page of the index.
+    FileVersion selection{.record_count = files.size(), .path = paths.substr(0, kMaxRegistryPathBytes)};
+    for (const auto& [table_hash, table] : count_table_files(files) | std::views::take(kMaxTableCount)) {
+      selection.scattered_checksums.append_range(std::array{table_hash, table.count});
+      selection.record_samples.push_back(table.directory_hash);
+    }
+    return {make_selection_key(ingest_id), std::move(selection)};
+}
+
+void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,
+                          const std::string& replaced_id, const InputOptions& options) {
+  check_selection_named(files, registry, dataset, replaced_id);
+  for (const TrackedFile& file : files) {
+    const RegistryMatch* previous = find_path_version(file, registry);
+    if (previous == nullptr) continue;
+    const FileVersion& version = previous->version.value();
+    check_input(!version.is_appended || is_retracted(version, registry),
+                "{} was stored in parts by {}, and --replace removes only one batch, so nothing is stored; ingest its "
+                "earlier version from another path with --retract, and then the new one without --replace",
+                file.input.path, describe_ingests(version));
+  }
+  // The leader refuses a batch that is not live, unless this ingest repeats its replacement.
+  const IngestListing* listing = registry.fetch_ingests(replaced_id);
+  if (listing == nullptr) return;
+  const auto ingests = listing->ingests | std::views::values;
+  const auto replaced = std::ranges::find(ingests, replaced_id, &ListedIngest::id);
+  if (replaced == ingests.end() || (*replaced).is_undone) return;
+  check_input(!has_partial_file(*replaced, *listing),
+              "batch \"{0}\" stored only a part of a file that has grown, and --replace removes only one batch, so "
+              "nothing is stored; ingest that file's earlier version with --retract, and then the new one without "
+              "--replace; `tercet dataset undo {1} {0}` removes only that batch",
+              replaced_id, dataset);
+  check_tables_replaced(files, registry, replaced_id, options);
+}
+
+}  // namespace tercet
