@@ -111,7 +111,7 @@ def test_overlapping_runs_across_a_reload_store_each_row_once(cluster, options, 
     table.write_commit({"a": [1, 2, 3]})
     runs = [table.start_blocked_ingest("ingest.after_selection", *options)]
     table.write_commit(removed=["a"])
-    table.write_commit({"b": [3, 2], "c": [1]})
+    table.write_commit({"b": [3, 1], "c": [2]})
     runs.append(table.start_blocked_ingest("ingest.after_selection", *options))
     for process, gate in runs if is_first_run_committed_first else runs[::-1]:
         gate.release_thread()
