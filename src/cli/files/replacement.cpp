@@ -36,8 +36,8 @@ std::multimap<uint64_t, TableFiles> count_table_files(std::span<const TrackedFil
   return tables;
 }
 
-// Returns the number of `files` outside tables that stand for no file of the ingest. It is 0 if none has the path or the
-// start of one, since all may then be corrected copies.
+// Returns the number of `files` outside tables that stand for no file of the ingest. It is 0 if none has the path or
+// the start of one, since all may then be corrected copies.
 size_t count_other_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& ingest_id) {
   fetch_versions(files, registry);
   size_t file_count = 0;
@@ -59,7 +59,7 @@ size_t count_other_files(std::span<const TrackedFile> files, RegistryView& regis
 }
 
 void check_selection_named(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,
-                          const std::string& replaced_id) {
+                           const std::string& replaced_id) {
   const RegistryKey key = make_selection_key(replaced_id);
   registry.fetch_entries({&key, 1});
   if (const RegistryMatch* selection = registry.find_entry(key)) {
@@ -80,7 +80,8 @@ void check_selection_named(std::span<const TrackedFile> files, RegistryView& reg
     }
     check_input(named_count >= stored_count,
                 "--replace would remove all {0} files of batch \"{1}\" ({2}), but the input lacks {3}, so nothing is "
-                "stored; name all of them at their paths, or ingest the earlier version of a corrected file with --retract, and then "
+                "stored; name all of them at their paths, or ingest the earlier version of a corrected file with "
+                "--retract, and then "
                 "the new one without --replace; `tercet dataset undo {4} {1}` removes them all",
                 version.record_count, replaced_id, version.path, stored_count - named_count, dataset);
   }
@@ -121,15 +122,15 @@ void check_tables_replaced(std::span<const TrackedFile> files, RegistryView& reg
 }  // namespace
 
 RegistryEntry make_selection_entry(std::span<const TrackedFile> files, const std::string& ingest_id) {
-    const std::string paths =
-        format_text("{:.200}, {:.200}{}", files[0].input.path, files[1].input.path, files.size() > 2 ? ", ..." : "");
-    constexpr size_t kMaxTableCount = 256;  // An entry must fit a page of the index.
-    FileVersion selection{.record_count = files.size(), .path = paths.substr(0, kMaxRegistryPathBytes)};
-    for (const auto& [table_hash, table] : count_table_files(files) | std::views::take(kMaxTableCount)) {
-      selection.scattered_checksums.append_range(std::array{table_hash, table.count});
-      selection.record_samples.push_back(table.directory_hash);
-    }
-    return {make_selection_key(ingest_id), std::move(selection)};
+  const std::string paths =
+      format_text("{:.200}, {:.200}{}", files[0].input.path, files[1].input.path, files.size() > 2 ? ", ..." : "");
+  constexpr size_t kMaxTableCount = 256;  // An entry must fit a page of the index.
+  FileVersion selection{.record_count = files.size(), .path = paths.substr(0, kMaxRegistryPathBytes)};
+  for (const auto& [table_hash, table] : count_table_files(files) | std::views::take(kMaxTableCount)) {
+    selection.scattered_checksums.append_range(std::array{table_hash, table.count});
+    selection.record_samples.push_back(table.directory_hash);
+  }
+  return {make_selection_key(ingest_id), std::move(selection)};
 }
 
 void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,
