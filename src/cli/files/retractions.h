@@ -51,7 +51,8 @@ class RetractionAttributor {
   std::set<std::tuple<uint64_t, std::string, uint64_t>> identities_;  // These do not depend on the schema.
 };
 
-// The live files of retractions, by their sampled records. The files of an ingest share it.
+// The live files of retractions, by their sampled records, which include the first record of any file that was stored
+// before. The files of an ingest share it.
 class RetractionIndex {
  public:
   explicit RetractionIndex(RegistryView& registry) : registry_(registry) {}
@@ -63,6 +64,8 @@ class RetractionIndex {
   // Keeps those that are known to cancel one of the first `record_count` records of `file`.
   void remove_unrelated_retractions(std::set<const FileVersion*>& retractions, const TrackedFile& file,
                                     uint64_t record_count, const InputOptions& options);
+  // Returns the checksums of the known records of one of those.
+  std::vector<uint64_t> list_samples(const FileVersion& retraction) const;
 
  private:
   void fetch_log(uint32_t added_column_count, uint64_t file_count);
@@ -76,6 +79,9 @@ class RetractionIndex {
 // Returns whether `file` cancels the next version of a retracted file, and so continues no earlier retraction.
 bool cancels_successor(const TrackedFile& file, const RegistryView& registry);
 
+// Sets `defaulted_prefix` of a `file` whose first records are omitted, since they are those of `version`.
+void find_defaulted_prefix(TrackedFile& file, const FileVersion& version, RegistryView& registry,
+                           const InputOptions& options);
 // Requires that no file retracts one from before a column was added, with other values than that column's default.
 void check_retractions_match_schema(std::span<const TrackedFile> files, RegistryView& registry, const Schema& schema);
 
