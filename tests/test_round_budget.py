@@ -133,6 +133,9 @@ def start_with_probed_sort_input(start_cluster):
 
 def test_a_sort_with_a_probe_uses_at_most_its_planned_rounds(start_cluster):
     cluster = start_with_probed_sort_input(start_cluster)
-    (report,) = cluster.run_batch([{"name": "sorted", "kind": "sort", "dataset": "t", "key": ["key"]}])["jobs"]
+    jobs = [{"name": "sorted", "kind": "sort", "dataset": "t", "key": ["key"]}]
+    (plan,) = cluster.run_json("plan", cluster.write_json({"jobs": jobs}))["jobs"]
+    assert plan["rounds"]["planned"] == 3
+    (report,) = cluster.run_batch(jobs)["jobs"]
     assert [entry["name"] for entry in report["round_details"]] == ["sample", "probe", "route"]
     assert report["rounds"]["planned"] == 3

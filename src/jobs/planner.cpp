@@ -203,7 +203,7 @@ Json describe_plan(const Manifest& manifest, const DatasetProfiles& datasets, co
          {"is_invalid", is_invalid},
          {"rounds",
           {{"budget", job.round_budget},
-           {"planned", estimate.planned_rounds},
+           {"planned", estimate.planned_rounds + (estimate.may_extend_plan ? 1 : 0)},
            {"full_shuffles", estimate.full_shuffle_count}}},
          {"plan", estimate.plan_name},
          {"explanation", estimate.explanation},

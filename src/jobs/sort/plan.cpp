@@ -27,7 +27,7 @@ double estimate_shuffle_bytes(const SortSizing& sizing) {
 class SortPlanner {
  public:
   SortPlanner(const DatasetProfile& dataset, const ClusterProfile& cluster)
-      : dataset_(dataset), cluster_(cluster), disk_(cluster, get_max_scratch_bytes(dataset, cluster)) {}
+      : dataset_(dataset), cluster_(cluster), disk_(cluster, get_max_scratch_bytes(dataset, cluster)), unencoded_disk_(disk_) {}
 
   // Accepts the job unless the estimate has a refusal.
   JobEstimate add_job(const JobSpec& job) {
@@ -49,6 +49,8 @@ class SortPlanner {
     if (!refusal_reason.empty()) return estimate;
     if (!sort.has_filter) estimate.retained_bytes = estimate_retained_bytes(shuffle_bytes, cluster_);
     total_shuffle_bytes_ += shuffle_bytes;
+    const double unencoded_bytes = static_cast<double>(dataset_.record_count) * (sort.spec.get_word_count() + 1) * sizeof(Word);
+    may_need_probes_ |= !unencoded_disk_.reserve_bytes(std::max(shuffle_bytes, unencoded_bytes), sort.layout.has_rank);
     add_to_family(std::move(sort), std::move(sizing), job.is_incremental);
     accepted_jobs_.push_back(job.index);
     return estimate;
@@ -67,6 +69,7 @@ class SortPlanner {
           estimate = sizing.estimate_job(window_count);
           estimate.retained_bytes = retained_bytes;
         }
+        estimate.may_extend_plan = may_need_probes_ && job.has_spare_round;
         // The next scan runs beside the parts only if both shuffles fit.
         if (2 * shuffle_bytes <= disk_.get_window_bytes()) ++estimate.concurrent_task_count;
       }
@@ -134,6 +137,9 @@ class SortPlanner {
   const DatasetProfile& dataset_;
   ClusterProfile cluster_;
   DiskBudget disk_;
+  // A sort probes its size only if its sample does not fit, and no sample is larger than all records without encoding.
+  DiskBudget unencoded_disk_;
+  bool may_need_probes_ = false;
   double total_shuffle_bytes_ = 0;
   std::vector<SortFamily> families_;
   std::map<Bytes, std::vector<size_t>> open_family_indexes_;  // By order.
