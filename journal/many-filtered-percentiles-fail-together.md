@@ -1,4 +1,4 @@
-# Many filtered percentiles fail together (LA1, LA2, partly open)
+# Many filtered percentiles fail together (LA1, LA2)
 
 **Found by** the final tester (a model). It is not a regression.
 
@@ -7,10 +7,11 @@
 **Cause.** `fail_oversized_series` summed and booked the shuffles of all series before `divide_series` put them into groups that run in turns.
 With one round there is no sample, so `divide_series` counts 0 bytes.
 
-**Fix** for `rounds: 2`. Each group is checked and booked when it starts.
+**Fix.** With `rounds: 2`, each group is checked and booked when it starts.
+With `rounds: 1`, the round first [counts the stored sample](statistics-fill-disks-together.md) if the worst case does not fit.
 
 **Cost.** A job that is too large is refused only after the groups before it have run.
 
 **Failed attempt.** Dividing the jobs by their unfiltered size made both cases pass, but was [undone](selective-jobs-lose-shared-scan.md).
 
-**Tests.** `statistics_disk_space: percentiles_that_take_turns_are_not_refused_together`. Expected failure: `open_jobs: many_filtered_percentiles_of_one_round_take_turns`.
+**Test.** `statistics_disk_space: percentiles_that_take_turns_are_not_refused_together`.

@@ -8,6 +8,7 @@
 
 **Fix.** The probe raises the job's planned rounds, from which the scheduler derives the spare ones. Planning three rounds for every sort that might need one would have cost large sorts their spare round.
 
-**Still open** (JO3, found by the jobs tester, a model): `tercet plan` shows two rounds, so they are no upper bound. The job's budget holds.
+`tercet plan` still showed two rounds (JO3, found by the jobs tester, a model). It now shows three if the plan's sorts would not fit the disks without any encoding, since only then can a sample fail to fit.
+The 12 sorts of `nightly.json` still show two with 3e13 flows on disks of 1.5 and 4 TB.
 
-**Test.** `round_budget: a_sort_with_a_probe_uses_at_most_its_planned_rounds`. Expected failure: `open_jobs: the_plan_of_a_sort_includes_its_probe`.
+**Test.** `round_budget: a_sort_with_a_probe_uses_at_most_its_planned_rounds`.

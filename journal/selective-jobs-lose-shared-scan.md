@@ -9,6 +9,6 @@
 **Fix.** That division is removed. Percentiles are divided after their sample round instead, by the measured sizes. Statistics already divide their own rounds,
 and no longer count the full shuffle of a filtered job's first round.
 
-**Cost.** Filtered `components` jobs, and filtered statistics of one round, can again fill the disks together if they select most records.
+**Cost.** Filtered `components` jobs, and filtered statistics of one round, could again fill the disks together, until [their filters were counted](statistics-fill-disks-together.md).
 
 **Tests.** `statistics_disk_space: selective_jobs_share_their_scans` and `filtered_percentiles_take_turns`.

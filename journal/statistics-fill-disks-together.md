@@ -9,9 +9,12 @@
 **Fix.** A round is divided if its sliced steps exceed a share of the free space, and open rounds count toward that share. Dividing alone did not help the incremental jobs, so a plan also stops keeping summaries at 15% of the free space.
 Percentiles are divided into groups after their sample, which measures each filter.
 
-**Still open** for filtered `components` jobs and filtered statistics whose first round is a full shuffle. Dividing them by their unfiltered size was
-[undone](selective-jobs-lose-shared-scan.md), and none of their rounds counts the selected records in time.
+**Filtered full shuffles.** Dividing filtered `components` jobs and one-round statistics by their unfiltered size was [undone](selective-jobs-lose-shared-scan.md).
+Now, if their worst case exceeds the share, the round's first window counts each filter on the stored sample (`estimate_selected_rows`), and the groups follow as further
+windows. `components` jobs share their link shuffle, so only their forests count. Running the jobs apart after a full disk was rejected: a job with `rounds: 1` cannot repeat its shuffle.
 
-**Cost.** On nearly full disks, more scans, and some jobs keep no summaries that night. The planner's estimate, which other plans' reservations use, is unchanged.
+A round's size for the retry charge had included the windows of other jobs, which lowered the charge. It now has only the job's own, as has its report.
 
-**Tests.** `statistics_disk_space: jobs_that_do_not_fit_together_take_turns` and `filtered_percentiles_take_turns`. Expected failure: `open_jobs: filtered_full_shuffles_take_turns`.
+**Cost.** On nearly full disks, a scan of 1/64 of the records, more scans, and some jobs keep no summaries that night. A filter that selects only unsampled records counts as empty.
+
+**Tests.** `statistics_disk_space: jobs_that_do_not_fit_together_take_turns`, `filtered_percentiles_take_turns`, `filtered_full_shuffles_take_turns` and `a_new_leader_resumes_jobs_that_take_turns`.

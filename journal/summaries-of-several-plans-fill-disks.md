@@ -6,8 +6,13 @@
 
 **Cause.** The limit on new summaries applies to one plan, and the planner had divided the jobs among eight.
 
-**Fix.** The statistics of one dataset and priority [share one plan](selective-jobs-lose-shared-scan.md), and so one limit.
+**Fix.** The statistics of one dataset and priority [share one plan](selective-jobs-lose-shared-scan.md). For several plans, the leader counts the summaries that all plans write,
+and a plan stops keeping any when those since its batch's start, with its next round's, would exceed the limit. That decision is stored in the ledger.
+The planner cannot size sliced rounds, so each also books its input in `SummaryIndex`, and waits while other plans' rounds take the share. A plan finishes its own rounds before it waits, so waits form no cycle.
 
-**Still open** for several plans, such as those of eight priorities. Summaries would have to be booked in the disk space ledger, which was not attempted.
+**Failed attempt.** Comparing only the bytes already written let one round pass the limit by its whole size, and 24 one-round jobs still filled the disks.
 
-**Tests.** `statistics_disk_space: a_large_batch_keeps_the_summaries_of_another_dataset`. Expected failure: `open_jobs: the_summaries_of_several_plans_fit_the_disks`.
+**Cost.** On tight disks, an incremental round can wait for one of a lower priority. Grouped jobs and percentiles count toward the limit, but do not obey it.
+
+**Tests.** `statistics_disk_space: a_large_batch_keeps_the_summaries_of_another_dataset` and `the_summaries_of_several_plans_fit_the_disks`.
+`the_summaries_of_concurrent_batches_fit_the_disks` also passed before the fix, and guards the wait.
