@@ -287,11 +287,9 @@ bool is_content_stored(const TrackedFile& file, const RegistryView& registry) {
       });
 }
 
-void fetch_content_entries(std::span<const TrackedFile> files, RegistryView& registry);
-
 // A release before feature version 7, which stores no `host_hash`, may have read other values from the same bytes.
 // Requires that no file has the bytes of such a version from any of their paths, as it has after a rotation.
-void check_readings_unchanged(std::span<const TrackedFile> files, RegistryView& registry) {
+void check_readings_unchanged(std::span<const TrackedFile> files, const RegistryView& registry) {
   std::map<uint64_t, const FileVersion*> versions;  // By `sample_hash`.
   for (const TrackedFile& file : files) {
     const RegistryMatch* match = find_path_version(file, registry);
@@ -315,13 +313,6 @@ void check_readings_unchanged(std::span<const TrackedFile> files, RegistryView& 
                 "new --batch-id with --replace to correct it, or only a new --batch-id to store it twice",
                 file.input.path, describe_ingests(version),
                 version.status_hash == file.status->hash ? "pass --skip-stored to skip it" : "omit it");
-  }
-  fetch_content_entries(files, registry);
-  for (const TrackedFile& file : files) {
-    check_input(!file.status || registry.find_entry(file.make_content_key()) != nullptr ||
-                    !std::ranges::binary_search(registry.fetch_first_records(), file.sample_hash),
-                "{} has the bytes of a stored file, but is now read with other values, so nothing is stored; omit it",
-                file.input.path);
   }
 }
 

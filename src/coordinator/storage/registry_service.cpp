@@ -139,8 +139,6 @@ ListFirstRecordsRequest::Response RegistryService::list_first_records(const List
     const auto* value = std::get_if<RegistryValue>(&entry.second.content);
     if (value != nullptr && value->version && value->version->first_record_checksum != 0)
       response.checksums.push_back(value->version->first_record_checksum);
-    if (value != nullptr && value->version && value->version->host_hash == 0 && value->version->is_size_exact)
-      response.checksums.push_back(value->version->sample_hash);
   });
   return response;
 }
