@@ -156,7 +156,7 @@ std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<cons
     const bool may_be_edited =
         previous == nullptr && !stored.is_undone && stored.digest.record_count == file.records.count &&
         stored.digest.checksum != file.records.multiset_checksum &&
-        parse_digest_name(stored.digest.name).path == parse_digest_name(file.make_digest().name).path;
+        Path(parse_digest_name(stored.digest.name).path).filename() == Path(file.input.path).filename();
     check_input(
         !may_be_edited || options.stores_rewritten_files,
         "{} may be an edited version of a file of batch \"{}\", so nothing is stored; pass --replace to correct "
