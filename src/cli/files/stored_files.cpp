@@ -152,17 +152,6 @@ std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<cons
       return StoredPrefix{.version = std::move(*version)};
     file.predecessor_retraction_ids = std::move(view.predecessor_retraction_ids);
   }
-  for (const UntrackedFile& stored : untracked_files | std::views::values) {
-    const bool may_be_edited =
-        previous == nullptr && !stored.is_undone && stored.digest.record_count == file.records.count &&
-        stored.digest.checksum != file.records.multiset_checksum &&
-        Path(parse_digest_name(stored.digest.name).path).filename() == Path(file.input.path).filename();
-    check_input(
-        !may_be_edited || options.stores_rewritten_files,
-        "{} may be an edited version of a file of batch \"{}\", so nothing is stored; pass --replace to correct "
-        "it, or --store-rewritten if it is a new file",
-        file.input.path, stored.ingest_id);
-  }
   return std::nullopt;
 }
 
