@@ -1,4 +1,4 @@
-"""`--replace` neither removes other files of its batch nor stores rows twice, and its remedies give the right records."""
+"""`--replace` neither removes other files of its batch nor stores rows twice."""
 
 import pytest
 from support.commands import try_command, write_text

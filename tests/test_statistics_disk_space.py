@@ -162,7 +162,10 @@ def test_a_batch_gets_the_space_of_the_previous_batchs_shuffle(start_cluster):
     job = {"kind": "heavy_hitters", "dataset": "t", "key": ["flow", "time", "host"], "phi": 0.01, "rounds": 1}
     cluster.run_command("dataset", "compact", "t")
     manifest_path = cluster.write_json({"jobs": [job | {"name": "job"}]})
-    wait_until(lambda: cluster.run_json("plan", manifest_path, expected_status=None)["jobs"][0]["error"] is None, "the job fits")
+    wait_until(
+        lambda: cluster.run_json("plan", manifest_path, expected_status=None)["jobs"][0]["error"] is None,
+        "the job fits",
+    )
     # The workers report their free space while the shuffle's files exist.
     cluster.set_failpoint("task.round.before_report", "sleep 1000")
     for _ in range(3):

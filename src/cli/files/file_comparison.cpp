@@ -244,7 +244,8 @@ std::optional<FileVersion> find_untracked_prefix(TrackedFile& file, RegistryView
 void refuse_removed_prefix(const TrackedFile& file, const FileVersion& version, bool is_retracted) {
   throw_error(ErrorCode::kInvalidInput,
               "{} starts with the {} records that {} stored, which were {} since, so nothing is stored; to store all "
-              "its rows, ingest it alone without --skip-stored, and to store only the later rows, delete those rows "
+              "its rows, ingest it alone without --skip-stored, and to store only the later rows, as after a "
+              "--replace, delete those rows "
               "from it",
               file.input.path, version.record_count, describe_ingests(version), is_retracted ? "retracted" : "undone");
 }

@@ -110,7 +110,8 @@ std::vector<WorkerId> ArchiveStore::write_copies(std::span<const Peer> peers, ui
   for (auto deadline = Clock::now() + kRecorderWaitTimeout; Clock::now() < deadline;) {
     writes.remove_if(advance_write);
     if (const Lock lock = catalog_.acquire_lock(); true)
-      writes.remove_if([&](const Write& write) { return replicas_.is_down_for(replicas_.get_worker(write.peer.id), 0s); });
+      writes.remove_if(
+          [&](const Write& write) { return replicas_.is_down_for(replicas_.get_worker(write.peer.id), 0s); });
     if (writes.empty()) break;
     if (domains.size() >= kAcknowledgedCopyCount) deadline = std::min(deadline, Clock::now() + kExtraCopyTimeout);
     std::vector<pollfd> events;
@@ -196,8 +197,7 @@ std::optional<ArchiveStore::Inventory> ArchiveStore::start_repair() {
   {
     const Lock lock = catalog_.acquire_lock();
     std::vector<Peer> recorders = list_peers(/*are_recorders=*/true);
-    if (!is_enabled() ||
-        (!is_repair_due_ && recorders == repaired_recorders_ && Clock::now() < next_repair_time_))
+    if (!is_enabled() || (!is_repair_due_ && recorders == repaired_recorders_ && Clock::now() < next_repair_time_))
       return {};
     is_repair_due_ = false;
     repaired_recorders_ = std::move(recorders);
@@ -227,7 +227,8 @@ void ArchiveStore::finish_repair(const Inventory& inventory) {
     }
   }
   std::vector<Peer> former_recorders;
-  const bool has_every_recorder = std::ranges::equal(inventory | std::views::keys, catalog_.get_catalog().recorders.ids);
+  const bool has_every_recorder =
+      std::ranges::equal(inventory | std::views::keys, catalog_.get_catalog().recorders.ids);
   if (has_every_recorder && are_two_domains_running(repaired_recorders_)) {
     former_recorders = list_peers(/*are_recorders=*/false);
     std::erase_if(former_recorders, [&](const Peer& peer) { return emptied_peers_[peer.id] == peer; });
