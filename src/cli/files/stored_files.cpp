@@ -152,17 +152,6 @@ std::optional<StoredPrefix> find_stored_prefix(TrackedFile& file, std::span<cons
       return StoredPrefix{.version = std::move(*version)};
     file.predecessor_retraction_ids = std::move(view.predecessor_retraction_ids);
   }
-  for (const UntrackedFile& stored : untracked_files | std::views::values) {
-    const bool may_be_edited =
-        previous == nullptr && !stored.is_undone && stored.digest.record_count == file.records.count &&
-        stored.digest.checksum != file.records.multiset_checksum &&
-        parse_digest_name(stored.digest.name).path == parse_digest_name(file.make_digest().name).path;
-    check_input(
-        !may_be_edited || options.stores_rewritten_files,
-        "{} may be an edited version of a file of batch \"{}\", so nothing is stored; pass --replace to correct "
-        "it, or --store-rewritten if it is a new file",
-        file.input.path, stored.ingest_id);
-  }
   return std::nullopt;
 }
 
@@ -287,11 +276,9 @@ bool is_content_stored(const TrackedFile& file, const RegistryView& registry) {
       });
 }
 
-void fetch_content_entries(std::span<const TrackedFile> files, RegistryView& registry);
-
 // A release before feature version 7, which stores no `host_hash`, may have read other values from the same bytes.
 // Requires that no file has the bytes of such a version from any of their paths, as it has after a rotation.
-void check_readings_unchanged(std::span<const TrackedFile> files, RegistryView& registry) {
+void check_readings_unchanged(std::span<const TrackedFile> files, const RegistryView& registry) {
   std::map<uint64_t, const FileVersion*> versions;  // By `sample_hash`.
   for (const TrackedFile& file : files) {
     const RegistryMatch* match = find_path_version(file, registry);
@@ -315,13 +302,6 @@ void check_readings_unchanged(std::span<const TrackedFile> files, RegistryView& 
                 "new --batch-id with --replace to correct it, or only a new --batch-id to store it twice",
                 file.input.path, describe_ingests(version),
                 version.status_hash == file.status->hash ? "pass --skip-stored to skip it" : "omit it");
-  }
-  fetch_content_entries(files, registry);
-  for (const TrackedFile& file : files) {
-    check_input(!file.status || registry.find_entry(file.make_content_key()) != nullptr ||
-                    !std::ranges::binary_search(registry.fetch_first_records(), file.sample_hash),
-                "{} has the bytes of a stored file, but is now read with other values, so nothing is stored; omit it",
-                file.input.path);
   }
 }
 
