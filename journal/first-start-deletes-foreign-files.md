@@ -9,6 +9,9 @@
 **Fix.** Before it claims a directory, a process moves each nonempty directory in which a worker deletes files to `foreign-*`, which `cluster status` names.
 Refusing the disk was rejected: a worker whose directory was erased while it ran could then not start.
 
+**Failed attempt.** The first fix omitted `quarantine/`, and took any directory with `segments/` for a worker's. A tester (a model) lost files both ways.
+Now only a replica's name or a worker's state shows that.
+
 **Cost.** None.
 
 **Test.** `identity: a_first_start_keeps_the_files_of_other_programs`

@@ -318,6 +318,24 @@ def test_a_forced_decommission_waits_for_segments_that_become_unavailable_later(
     assert_dataset_equals(cluster, "t", tables)
 
 
+def test_a_throttled_copy_of_the_previous_leader_does_not_delay_a_decommission(start_cluster):
+    cluster = start_cluster(3, coordinator_count=3)
+    old_ids = cluster.list_process_ids("worker")
+    tables = ingest_tables(cluster, 12, row_count=18_000)
+    cluster.wait_until_healthy()
+    configure_storage(cluster, repair_bytes_per_second=1000)
+    cluster.run_command("cluster", "up", "--workers", 6)
+    cluster.get_status()
+    process = cluster.start_command("cluster", "decommission", *old_ids)
+    while "segments remain to be moved" not in (line := process.stderr.readline()):
+        assert line, "the drain has ended"
+    cluster.kill_process(cluster.wait_for_leader())
+    configure_storage(cluster, repair_bytes_per_second=0)
+    result = try_finish_command(process, 90)
+    assert result.returncode == 0, result.stderr
+    assert_dataset_equals(cluster, "t", tables)
+
+
 def test_a_partial_copy_moves_to_a_disk_with_space_for_its_group(start_cluster):
     cluster = start_cluster(2, options=TWO_DISKS)
     tables = ingest_tables(cluster, 12, row_count=18_000)

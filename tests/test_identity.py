@@ -129,7 +129,7 @@ def test_a_first_start_keeps_the_files_of_other_programs(start_cluster):
     cluster.run_command("cluster", "down")
     data_directory = cluster.get_data_directory("worker-1")
     shutil.rmtree(data_directory)
-    names = ["batches", "incoming", "other", "scratch", "summaries", "trash"]
+    names = ["batches", "groups", "incoming", "other", "quarantine", "scratch", "segments", "summaries", "trash"]
     for name in names:
         (data_directory / name).mkdir(parents=True)
         (data_directory / name / "flows.csv").write_text(name)
@@ -138,4 +138,4 @@ def test_a_first_start_keeps_the_files_of_other_programs(start_cluster):
     ingest_rows(cluster, "events", rows)
     assert_dataset_equals(cluster, "events", [rows])
     assert sorted(path.read_text() for path in data_directory.rglob("flows.csv")) == names
-    assert (data_directory / "other/flows.csv").exists()
+    assert [path.parent.name for path in data_directory.glob("*/flows.csv")] == ["other"]

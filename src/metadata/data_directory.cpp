@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <regex>
 #include <thread>
 
 #include "base/directory.h"
@@ -25,8 +26,9 @@ constexpr size_t kDrawnIdSize = 16;
 // These are written only after the identity, so without one they come from version 0.1.0. They include every
 // file whose data is modified in place.
 constexpr std::array kStateNames = {"commit_records", "catalog_position", "acknowledged_position", "etcd"};
-// A worker deletes whatever it finds in these.
-constexpr std::array kTemporaryNames = {"incoming", "scratch", "trash", "summaries", "batches"};
+// A worker deletes files in these.
+constexpr std::array kWorkerDirectoryNames = {"segments", "groups", "quarantine", "incoming",
+                                              "scratch",  "trash",  "summaries",  "batches"};
 constexpr Duration kLockTimeout = 3s;
 
 std::string format_identity(std::string_view cluster_id) {
@@ -37,14 +39,17 @@ void write_identity(const Path& directory, const std::string& cluster_id) {
   write_file_durably(directory / kIdentityName, view_bytes(format_identity(cluster_id)));
 }
 
+bool has_state(const Path& directory) {
+  return std::ranges::any_of(kStateNames, [&](const char* name) { return std::filesystem::exists(directory / name); });
+}
+
 std::optional<std::string> find_foreign_owner(const Path& directory, const std::string& cluster_id) {
   if (std::filesystem::exists(directory / kIdentityName)) {
     const std::string owner_id = read_identity(directory);
     return owner_id.empty() || owner_id == cluster_id ? std::nullopt : std::optional(owner_id);
   }
-  const bool has_state =
-      std::ranges::any_of(kStateNames, [&](const char* name) { return std::filesystem::exists(directory / name); });
-  return has_state && cluster_id.size() == kDrawnIdSize ? std::optional<std::string>(kUnknownOwner) : std::nullopt;
+  return has_state(directory) && cluster_id.size() == kDrawnIdSize ? std::optional<std::string>(kUnknownOwner)
+                                                                   : std::nullopt;
 }
 
 bool is_foreign_directory(const Path& path) { return path.filename().string().starts_with(kForeignPrefix); }
@@ -73,14 +78,17 @@ void move_foreign_files(const Path& directory, std::span<const Path> paths, std:
   spdlog::error("foreign_files_moved owner_cluster_id={} destination={:?}", owner_id, final_path.string());
 }
 
-// Returns another program's directories that a worker would empty.
-std::vector<Path> list_occupied_temporary_directories(const Path& directory) {
+// Returns the directories of a worker in which another program has files. A disk that has lost its identity has none.
+std::vector<Path> list_occupied_directories(const Path& directory) {
+  if (std::filesystem::exists(directory / kIdentityName) || has_state(directory)) return {};
+  static const std::regex replica_pattern(R"([0-9a-f]{16}\.(segment|group))");
   std::vector<Path> paths;
-  if (std::filesystem::exists(directory / kIdentityName) || std::filesystem::exists(directory / "segments"))
-    return paths;
-  for (const char* name : kTemporaryNames) {
-    if (std::filesystem::exists(directory / name) && !std::filesystem::is_empty(directory / name))
-      paths.push_back(directory / name);
+  for (const char* name : kWorkerDirectoryNames) {
+    std::error_code absent_directory;
+    for (const auto& entry : std::filesystem::directory_iterator(directory / name, absent_directory)) {
+      if (std::regex_match(entry.path().filename().native(), replica_pattern)) return {};
+      if (!std::ranges::contains(paths, directory / name)) paths.push_back(directory / name);
+    }
   }
   return paths;
 }
@@ -121,7 +129,7 @@ void claim_data_directory(const Path& directory, const std::string& cluster_id) 
   if (read_identity(directory) != cluster_id) {
     if (const auto owner_id = find_foreign_owner(directory, cluster_id)) {
       move_foreign_files(directory, std::vector<Path>(std::filesystem::directory_iterator(directory), {}), *owner_id);
-    } else if (const std::vector<Path> paths = list_occupied_temporary_directories(directory); !paths.empty()) {
+    } else if (const std::vector<Path> paths = list_occupied_directories(directory); !paths.empty()) {
       move_foreign_files(directory, paths, kUnknownOwner);
     }
     evaluate_failpoint("migration.before_identity");

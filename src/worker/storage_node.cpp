@@ -108,6 +108,8 @@ struct StorageNode::State {
   LocalStorage local;
   LeaderConnection& leader;
   StorageTaskControl task_control;
+  std::atomic<uint64_t> last_task_id = 0;
+  std::atomic<uint64_t> last_task_epoch = 0;  // Of the leader that assigned it.
 
   // Used by the sync thread.
   Clock::time_point position_write_time;
@@ -230,7 +232,10 @@ bool StorageNode::State::apply_response(const SyncStorageRequest::Response& resp
     }
     if (response.is_commit_log_obsolete) commit_log.delete_records();
   });
-  task_control.unthrottled_task_id = response.unthrottled_task_id;
+  // A leader does not know its predecessor's task, whose rate limit must not delay its own tasks.
+  const uint64_t task_id = last_task_id;
+  const bool is_task_blocking = response.has_task && last_task_epoch < leader.get_epoch();
+  task_control.unthrottled_task_id = is_task_blocking ? task_id : response.unthrottled_task_id;
   set_write_pacing(response.should_pace_writes);
   const std::scoped_lock lock(mutex);
   scrub_interval = std::chrono::seconds(response.scrub_interval_seconds);
@@ -304,6 +309,8 @@ void StorageNode::State::run_assigned_tasks(const std::stop_token& stop_token) {
     try {
       const auto response = leader.call_leader(request, {kSyncTimeout, stop_token});
       if (!response.task) return;
+      last_task_epoch = response.epoch;
+      last_task_id = response.task_id;
       request.result = run_storage_task(local, *response.task, response.task_id, task_control, stop_token);
       try_on_disks("free_deleted_group", [](Disk& disk) { disk.groups.free_deleted_group(); });
       try_on_disks("limit_quarantine", [](Disk& disk) { disk.quarantine.apply_limit(); });
