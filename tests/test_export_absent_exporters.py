@@ -2,18 +2,20 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
 
 import numpy as np
+import pytest
 import test_export_remedies
 from support.cluster import TERCET_PROGRAM, ProcessId, wait_until
 from support.commands import ingest_values, try_finish_command
-from support.exports import MANIFEST_NAME
+from support.exports import MANIFEST_NAME, check_manifest
 from support.failpoint_gate import FailpointGate
 from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
-from test_export_remedies import SORT, Night
+from test_export_remedies import JOBS, SORT, Night
 
 local_night = test_export_remedies.local_night
 
@@ -42,6 +44,7 @@ class RestartableExporter:
         assert b"started" in process.stdout.readline()
         self.pid = ProcessId(process.pid)
         self.restore_pid()
+        return process
 
 
 def start_final_check(night):
@@ -118,6 +121,37 @@ def test_an_exporter_that_returns_during_a_publication_keeps_the_new_export(star
         time.sleep(3)
         night.check_exports(["sorted"], batch_id="later")
         assert (root / "shared/output/sorted" / MANIFEST_NAME).exists()
+
+
+@pytest.mark.parametrize("name", ["sorted", "daily"])
+@pytest.mark.parametrize("step", ["before_assemble", "after_commit"])
+@pytest.mark.parametrize("lost_pattern", ["output", "output/*/_staging-*/**/*-*"])
+def test_a_machine_that_returns_without_its_parts_fails_no_job(local_night, name, step, lost_pattern):
+    cluster, night = local_night.cluster, local_night
+    gate = FailpointGate(cluster, f"export.{step}")
+    process = cluster.start_command(*night.make_command({name: JOBS[name] | {"rounds": 10}}))
+    gate.wait_for_thread()
+    for machine_directory in night.root.glob("worker-*"):
+        exporter = RestartableExporter(night, machine_directory.name)
+        exporter.kill_process()
+        subprocess.run(["rm", "-rf", "--", *machine_directory.glob(lost_pattern)], check=True)
+        exporter.start_process()
+    gate.release_thread()
+    cluster.finish_command(process)
+    night.check_exports([name])
+
+
+@pytest.mark.parametrize("addresses", ["binary", "text"])
+def test_a_client_that_is_killed_before_the_exchange_keeps_its_assembly(start_cluster, tmp_path, addresses):
+    cluster = start_cluster()
+    ingest_values(cluster, "t", range(100))
+    command = ["sort", "t", "--key", "value", "--output", tmp_path / "output", "--addresses", addresses]
+    cluster.run_command(*command)
+    cluster.set_failpoint("export.before_exchange", "once crash")
+    cluster.run_command(*command, "--run-id", "night", expected_status=-signal.SIGKILL)
+    cluster.run_command("batch", "cancel", "night")
+    cluster.run_command(*command, "--run-id", "night")
+    assert check_manifest(tmp_path / "output/sort")["batch_id"] == "night"
 
 
 def count_staging_jobs(directory):

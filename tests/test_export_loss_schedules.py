@@ -33,6 +33,17 @@ STEPS = [
     "after_job_check",
 ]
 
+# An exporter crashes at one of these.
+EXPORTER_STEPS = [
+    "after_clear",
+    "after_install",
+    "before_manifest",
+    "before_exchange",
+    "after_exchange",
+    "after_replace_part",
+    "after_manifest",
+]
+
 
 class LossSchedule:
     def __init__(self, night, seed):
@@ -40,8 +51,10 @@ class LossSchedule:
         self.exporters = [RestartableExporter(night, f"worker-{index}") for index in range(MACHINE_COUNT)]
         self.absent_exporters, self.events = [], []
 
-    def stop_machine(self):
-        exporter = self.generator.choice([item for item in self.exporters if item not in self.absent_exporters])
+    def choose_exporter(self):
+        return self.generator.choice([item for item in self.exporters if item not in self.absent_exporters])
+
+    def stop_machine(self, exporter):
         has_lost_disk = self.generator.random() < 0.6
         self.events.append(f"{'lose' if has_lost_disk else 'crash'} {exporter.directory.name}")
         exporter.kill_process()
@@ -57,9 +70,10 @@ class LossSchedule:
         self.cluster.run_command("cluster", "start", exporter.directory.name)
 
     @contextlib.contextmanager
-    def wait_for_random_time(self, process):
-        """Enter at a random step of `process` or shortly after it, or once `process` has ended."""
-        gate = FailpointGate(self.cluster, f"export.{self.generator.choice(STEPS)}")
+    def wait_for_random_time(self, process, exporter):
+        """Enter at a random step of `process` or `exporter` or shortly after it, or once `process` has ended."""
+        step = self.generator.choice(STEPS + [f"{step}@{exporter.pid}" for step in EXPORTER_STEPS])
+        gate = FailpointGate(self.cluster, f"export.{step}")
         delay_seconds = self.generator.choice([None, self.generator.expovariate(50)])
         descriptor = wait_until(
             lambda: gate.try_open_writer() or process.poll() is not None, gate.path.name, 120, 0.002
@@ -81,17 +95,18 @@ class LossSchedule:
         for _ in range(self.generator.randint(1, 3)):
             if check_path:
                 check_path.unlink(missing_ok=True)
-            with self.wait_for_random_time(process):
+            exporter = self.choose_exporter()
+            with self.wait_for_random_time(process, exporter):
                 if len(self.absent_exporters) == MAX_ABSENT_COUNT:
                     self.start_machine()
-                self.stop_machine()
+                self.stop_machine(exporter)
                 check_path = self.cluster.set_failpoint("export.before_loss_check", "once enable")
                 if self.generator.random() < 0.3:
                     self.start_machine()
             if process.poll() is not None:
                 break
         result = try_finish_command(process, 120)
-        assert result.returncode == 0, (self.events, result.stderr)
+        assert result.returncode == 0, (result.stdout, result.stderr)
         has_later_check = not check_path.exists()
         check_path.unlink(missing_ok=True)
         return has_later_check
@@ -109,7 +124,7 @@ class LossSchedule:
             self.check_exports(batch_id)
         if len(self.absent_exporters) == MAX_ABSENT_COUNT:
             self.start_machine()
-        self.stop_machine()
+        self.stop_machine(self.choose_exporter())
         if not self.run_with_faults(*repair_command):
             self.cluster.run_command(*repair_command)
         self.check_exports(batch_id)

@@ -3,6 +3,7 @@
 import contextlib
 import io
 import os
+import shutil
 import urllib.parse
 
 import pyarrow.parquet as pq
@@ -12,6 +13,7 @@ from support.cluster import wait_until
 from support.etcd import EtcdHistory, encode_text
 from support.exports import MANIFEST_NAME
 from support.failpoint_gate import FailpointGate
+from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from support.roles import call_http, create_role_client, list_audit_events
 from test_export_absent_exporters import RestartableExporter
 from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
@@ -60,10 +62,11 @@ def miss_publication(night):
     return exporter
 
 
-def report_publication(client, cluster, directory, machines, **numbers):
+def report_publication(client, cluster, directory, machines, **fields):
     path = "/v1/missed-publications?directory=" + urllib.parse.quote(str(directory))
-    body = {"generation": 2**62, "publication_number": 2**62, "machines": machines} | numbers
-    return call_http(client, "POST", path, body, cluster.wait_for_leader())[0]
+    body = {"generation": 2**62, "publication_number": 2**62, "manifest_hash": 0, "machines": machines}
+    body["witnesses"] = ["worker-0"]
+    return call_http(client, "POST", path, body | fields, cluster.wait_for_leader())[0]
 
 
 @pytest.mark.parametrize(("name", "fault"), [("sorted", "kill"), ("daily", "pause"), ("usage", "kill_with_leader")])
@@ -163,14 +166,14 @@ def test_an_interrupted_removal_fails_readers_until_it_is_completed(local_night,
 
 @pytest.fixture
 def shared_night(start_cluster, tmp_path, monkeypatch):
-    """The exporters share a directory that the client does not see."""
+    """The exporters of worker-1 and worker-2 share a directory. The client and worker-0 each have their own."""
     root = tmp_path / "machines"
-    for name in ("client", "shared"):
+    for name in ("client", "worker-1"):
         (root / name).mkdir(parents=True)
+    (root / "worker-2").symlink_to("worker-1")
     monkeypatch.chdir(root / "client")
     cluster = start_cluster(options=["--export-root", root])
-    for machine in cluster.list_process_ids("worker"):
-        (root / machine).symlink_to("shared")
+    cluster.set_failpoint("export.expire_absence", "enable")
     night = Night(cluster, root, ["--output", MACHINE_LOCAL_PATH, "--distributed"])
     night.ingest_values(range(400))
     with contextlib.ExitStack() as night.exporter_stack:
@@ -182,24 +185,32 @@ def shared_night(start_cluster, tmp_path, monkeypatch):
 @pytest.mark.parametrize("publication", ["exchange", "in_place", "repair"])
 def test_a_paused_removal_neither_blocks_nor_damages_a_later_publication(shared_night, step, publication):
     cluster, night = shared_night.cluster, shared_night
-    command, directory = night.make_command({"sorted": PARTITIONED_SORT}), night.root / "shared/output/sorted"
+    witness, other, paused = (RestartableExporter(night, f"worker-{index}") for index in range(3))
+    command, directory = night.make_command({"sorted": PARTITIONED_SORT}), night.root / "worker-1/output/sorted"
+    repair_command = ["batch", "repair", "night", *night.options]
+    witness.kill_process()
     cluster.run_command(*command)
     if publication == "in_place":
         (directory / "notes").mkdir()
-    exporter, gate = RestartableExporter(night, "worker-2"), FailpointGate(cluster, f"export.before_{step}")
-    numbers = {name: night.read_manifest("sorted")[name] + 1 for name in ("generation", "publication_number")}
-    assert report_publication(cluster, cluster, f"{MACHINE_LOCAL_PATH}/sorted", ["worker-2"], **numbers) == 200
+    witness.start_process()
+    other.kill_process()
+    paused.kill_process()
+    cluster.run_command(*(repair_command if publication == "repair" else [*command[:2], *night.options]))
+
+    gate = FailpointGate(cluster, f"export.before_{step}")
+    paused.start_process()
     gate.wait_for_thread()
-    exporter.restore_pid()
-    cluster.pause_process(exporter.id)
+    cluster.pause_process(paused.id)
+    other.start_process()
+    witness.kill_process()  # So every part of the next publication is in the shared directory.
     if publication == "repair":
-        night.list_paths("sorted")[0].unlink(missing_ok=True)
-        cluster.run_command("batch", "repair", "night", *night.options)
+        cluster.run_command(*repair_command)
     else:
         run_later_night(night, command)
     expected_paths = set(directory.rglob("*"))
-    cluster.resume_process(exporter.id)
+    cluster.resume_process(paused.id)
     gate.release_thread()
+    witness.start_process()
     wait_for_confirmations(cluster)
     assert set(directory.rglob("*")) == expected_paths
     assert (directory / MANIFEST_NAME).exists()
@@ -207,22 +218,57 @@ def test_a_paused_removal_neither_blocks_nor_damages_a_later_publication(shared_
     night.check_exports(["sorted"], batch_id="night" if publication == "repair" else "later")
 
 
+def test_an_export_that_the_user_has_restored_stays(local_night):
+    cluster, night = local_night.cluster, local_night
+    command = night.make_command({"sorted": SORT})
+    cluster.run_command(*command)
+    exporter, directories = find_first_exporter(night), list(night.root.glob("*/output"))
+    for directory in directories:
+        directory.rename(directory.with_name("previous"))
+    exporter.kill_process()
+    cluster.run_command(*command[:2], *night.options)
+    for directory in directories:
+        shutil.rmtree(directory, ignore_errors=True)
+        directory.with_name("previous").rename(directory)
+    exporter.start_process()
+    wait_for_confirmations(cluster)
+    night.check_exports(["sorted"])
+
+
+def test_a_machine_waits_for_a_witness_of_the_later_export(local_night):
+    night = local_night
+    witnesses = [RestartableExporter(night, f"worker-{index}") for index in range(3)]
+    exporter = miss_publication(night)
+    witnesses = [witness for witness in witnesses if witness.id != exporter.id]
+    for witness in witnesses:
+        witness.kill_process()
+    assert b"has not confirmed the later export" in exporter.start_process().stdout.readline()
+    assert (exporter.directory / "output/sorted" / MANIFEST_NAME).exists()
+    witnesses[1].start_process()
+    wait_for_confirmations(night.cluster)
+    assert list_entries(exporter.directory / "output/sorted") == []
+
+
 def test_a_report_removes_no_current_export_and_none_of_another_token(local_night):
     cluster, night = local_night.cluster, local_night
-    cluster.run_command(*night.make_command(dict.fromkeys(["current", "later", "other_token", "replaced"], SORT)))
-    reader, machines = create_role_client(cluster, "read"), cluster.list_process_ids("worker")
-    for name, client, numbers in [
+    kept_names = ["current", "later", "other_token", "unpublished"]
+    cluster.run_command(*night.make_command(dict.fromkeys([*kept_names, "replaced"], SORT)))
+    reader, (witness, *machines) = create_role_client(cluster, "read"), cluster.list_process_ids("worker")
+    shutil.rmtree(night.root / witness / "output")  # It then confirms manifest_hash 0.
+    for name, client, fields in [
         ("current", cluster, {"publication_number": night.read_manifest("current")["publication_number"]}),
         ("later", cluster, {"generation": night.read_manifest("later")["generation"] - 1}),
         ("other_token", reader, {}),
+        ("unpublished", cluster, {"manifest_hash": 1}),
         ("replaced", cluster, {}),
         ("x" * 300, reader, {}),
         ("../../../outside", reader, {}),
     ]:
-        assert report_publication(client, cluster, f"{MACHINE_LOCAL_PATH}/{name}", machines, **numbers) == 200
+        directory = f"{MACHINE_LOCAL_PATH}/{name}"
+        assert report_publication(client, cluster, directory, machines, witnesses=[witness], **fields) == 200
     wait_for_confirmations(cluster)
-    assert not any(path.exists() for path in night.list_paths("replaced"))
-    night.check_exports(["current", "later", "other_token"])
+    for machine in machines:
+        assert sorted(path.parent.name for path in night.root.glob(f"{machine}/output/*/{MANIFEST_NAME}")) == kept_names
     assert [event[0] for event in list_audit_events(cluster, reader.token_name)] == ["export.replace"] * 3
 
 
@@ -247,3 +293,18 @@ def test_a_machine_drops_the_exports_of_many_jobs(local_night):
     exporter.start_process()
     wait_until(lambda: not list(exporter.directory.glob("output/*/*")), "the old exports are removed")
     wait_for_confirmations(cluster)
+
+
+@mark_open_bug("only etcd has the missed publications")
+def test_a_missed_publication_survives_a_recovery(local_night):
+    cluster, night = local_night.cluster, local_night
+    exporter = miss_publication(night)
+    for process_id in ("coordinator-0", "metadata-0"):
+        cluster.kill_process(process_id)
+    for process_id in ("metadata-0", "coordinator-0"):
+        cluster.replace_data_directory(process_id)
+        cluster.run_command("cluster", "start", process_id, expected_status=None)
+    cluster.run_command("cluster", "recover")
+    exporter.start_process()
+    with raise_as_bug():
+        assert poll_until(lambda: not list_entries(exporter.directory / "output/sorted"), 10)

@@ -23,15 +23,6 @@ constexpr Duration kConfirmationTimeout = 500ms;  // Below the timeout of `clust
 constexpr Duration kExporterProbeTimeout = 1500ms;
 constexpr size_t kMaxExporterProbeThreadCount = 16;
 
-// Hosts can be added while this process runs, and every leader must name the same exporters. Returns `initial_config`
-// if its file has moved.
-ProcessConfig reload_config(const ProcessConfig& initial_config) try {
-  ProcessConfig config = read_process_config(initial_config.path);
-  return config.cluster_id == initial_config.cluster_id ? config : initial_config;
-} catch (const std::exception&) {
-  return initial_config;
-}
-
 // An exporter is removed with its machine's last worker.
 Json describe_exporters(const ProcessConfig& config, const Membership& membership) {
   std::set<std::string> removed_names;
@@ -144,6 +135,13 @@ void collect_leader_metrics(MetricsPage& page, BatchService& batches, Publicatio
 }
 
 }  // namespace
+
+ProcessConfig reload_config(const ProcessConfig& initial_config) try {
+  ProcessConfig config = read_process_config(initial_config.path);
+  return config.cluster_id == initial_config.cluster_id ? config : initial_config;
+} catch (const std::exception&) {
+  return initial_config;
+}
 
 void add_standby_routes(HttpServer& server, const std::atomic<BatchService*>& batches) {
   server.add_route("GET", "/", [](const HttpRequest&) {

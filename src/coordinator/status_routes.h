@@ -10,4 +10,8 @@ void add_standby_routes(HttpServer& server, const std::atomic<BatchService*>& ba
 // Adds /v1/cluster.
 void add_cluster_route(HttpServer& server, const ProcessConfig& config, const LeaderServices& services);
 
+// Hosts can be added while this process runs, and every leader must name the same exporters. Returns `initial_config`
+// if its file has moved.
+ProcessConfig reload_config(const ProcessConfig& initial_config);
+
 }  // namespace tercet

@@ -8,12 +8,17 @@
 
 namespace tercet {
 
+inline constexpr size_t kMaxPublicationWitnessCount = 5;
+
 struct MissedPublication {
   static constexpr FeatureVersion kSinceVersion = 7;
   std::string directory;
-  // Both are those of the later manifest.
+  // All three are those of the later manifest.
   int64_t generation = 0;
   int64_t publication_number = 0;
+  uint64_t manifest_hash = 0;
+  // Of some exporters that took part. The publication replaces an export only while one of them still has it.
+  std::vector<std::string> witness_addresses;
   std::string owner;  // The token that wrote it, and whose exports it replaces. Empty for an administrator.
   bool operator==(const MissedPublication&) const = default;
 };

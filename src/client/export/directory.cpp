@@ -163,6 +163,12 @@ std::set<std::string> list_part_names(const Json& manifest, const std::set<uint3
   return names;
 }
 
+// The machine may have restarted without it since the inventory. The client then takes another, and computes what is
+// lost.
+[[noreturn]] void throw_lost_file(const Path& path) {
+  throw_error(ErrorCode::kUnavailable, "{} is missing", path.string());
+}
+
 // Throws if the file system makes one directory of two partitions, such as "Acme" and "ACME".
 void create_partitions(const Path& directory, std::set<Path> partitions) {
   for (const Path& partition : partitions) fs::create_directory(directory / partition);
@@ -327,6 +333,7 @@ void ExportDirectory::link_file(const FileLink& link) const {
 void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint32_t>& indexes,
                                       std::span<const FileLink> links) const {
   const std::set<std::string> names = list_part_names(manifest, indexes);
+  if (!fs::exists(staging_)) throw_lost_file(staging_);
   clear_exchange_path(directory_);
   fs::create_directory(assembly_);
   inherit_owner(assembly_);
@@ -348,7 +355,7 @@ void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint3
   }
   for (const std::string& name : names) {
     if (!fs::exists(get_hidden_path(assembly_ / name)) && !fs::exists(directory_ / name))
-      throw_error(ErrorCode::kIo, "{} is missing", get_hidden_path(assembly_ / name).string());
+      throw_lost_file(get_hidden_path(assembly_ / name));
   }
   sync_part_names(assembly_, names);
   sync_directory(staging_);
@@ -372,7 +379,7 @@ void ExportDirectory::publish_export(const std::set<uint32_t>& indexes) const {
     if (is_same_export || has_later_assembly || !try_exchange_directory(directory_, assembly_, names))
       replace_files_in_place(directory_, assembly_, names, is_same_export);
   } else if (!is_own_manifest(read_manifest())) {
-    throw_error(ErrorCode::kIo, "{} is missing", (assembly_ / kExportManifestName).string());
+    throw_lost_file(assembly_ / kExportManifestName);
   }
   evaluate_failpoint("export.after_manifest");
   remove_staging();

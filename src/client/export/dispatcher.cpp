@@ -7,6 +7,7 @@
 #include "base/page_pool.h"
 #include "base/parallel.h"
 #include "client/export/lock.h"
+#include "protocol/missed_publication.h"
 #include "rpc/http.h"
 
 namespace tercet {
@@ -366,10 +367,15 @@ void ExportDispatcher::renew_leases(const std::stop_token& stop_token) {
 
 void ExportDispatcher::report_missed_publication(const std::string& directory, const Json& manifest,
                                                  const std::vector<std::string>& machines) {
-  if (machines.empty()) return;
+  const auto is_present = [&](const std::string& machine) { return !std::ranges::contains(machines, machine); };
+  const std::vector witnesses(std::from_range, std::views::keys(exporters_) | std::views::filter(is_present) |
+                                                   std::views::take(kMaxPublicationWitnessCount));
+  if (machines.empty() || witnesses.empty()) return;
   cluster_.call_api("POST", "/v1/missed-publications?directory=" + encode_url_component(directory),
                     {{"generation", manifest.at("generation")},
                      {kPublicationNumberMember, manifest.at(kPublicationNumberMember)},
+                     {"manifest_hash", hash_manifest(manifest)},
+                     {"witnesses", witnesses},
                      {"machines", machines}});
 }
 

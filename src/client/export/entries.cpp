@@ -23,6 +23,10 @@ bool is_part_or_hidden_name(const std::string& name) {
 
 }  // namespace
 
+std::string_view get_encoding_name(std::string_view format_name, bool has_text_addresses) {
+  return has_text_addresses ? "parquet-text" : format_name;
+}
+
 std::string format_export_key(std::string_view export_id, std::string_view format_name) {
   return format_text("{:016x}", hash_bytes(view_bytes(format_text("{}.{}", export_id, format_name))));
 }

@@ -15,6 +15,8 @@ inline constexpr std::string_view kStagingPrefix = "_staging-";
 // The next version of the directory, within the staging directory.
 inline constexpr std::string_view kAssemblyName = "assembly";
 
+// Exports that differ in it have different keys.
+std::string_view get_encoding_name(std::string_view format_name, bool has_text_addresses);
 std::string format_export_key(std::string_view export_id, std::string_view format_name);
 Path get_staging_path(const Path& directory, std::string_view export_id, std::string_view format_name);
 bool is_staging_name(const std::string& name);

@@ -74,8 +74,9 @@ std::optional<Path> find_moved_assembly(const Path& directory) {
   const Path other_version = get_exchange_path(directory);
   if (std::error_code error; !fs::exists(other_version, error)) return std::nullopt;
   const Json manifest = read_manifest_in(other_version);
-  const Path staging =
-      get_staging_path(directory, get_manifest_string(manifest, "export_id"), get_manifest_string(manifest, "format"));
+  const Path staging = get_staging_path(
+      directory, get_manifest_string(manifest, "export_id"),
+      get_encoding_name(get_manifest_string(manifest, "format"), get_manifest_string(manifest, "addresses") == "text"));
   if (!fs::exists(staging) || fs::exists(staging / kAssemblyName)) return std::nullopt;
   return staging / kAssemblyName;
 }

@@ -8,6 +8,7 @@
 #include "client/export/entries.h"
 #include "client/export/markers.h"
 #include "client/export/removal_fence.h"
+#include "client/export/service.h"
 #include "formats/export_layout.h"
 #include "protocol/export_protocol.h"
 #include "protocol/missed_publication.h"
@@ -16,7 +17,7 @@ namespace tercet {
 namespace {
 
 constexpr Duration kPollInterval = 2s;
-constexpr Duration kLeaderTimeout = 3s;
+constexpr Duration kCallTimeout = 3s;
 
 // A directory that the client shares has no parts of a machine, and keeps its export until a client replaces it.
 bool is_replaced(const Json& manifest, const MissedPublication& publication) {
@@ -86,7 +87,7 @@ class PublicationPoller {
  public:
   PublicationPoller(const ProcessConfig& config, const ExportRoots& roots, RpcClient& client,
                     const std::stop_token& stop_token)
-      : config_(config), roots_(roots), client_(client), options_{kLeaderTimeout, stop_token} {}
+      : config_(config), roots_(roots), client_(client), options_{kCallTimeout, stop_token} {}
 
   void poll_leader() {
     const std::vector<std::string>& addresses = config_.coordinator_addresses;
@@ -101,6 +102,7 @@ class PublicationPoller {
 
  private:
   void apply_pages(const std::string& address) {
+    failed_addresses_.clear();
     ListMissedPublicationsRequest request{config_.machine};
     do {
       const auto page = client_.call_method(address, request, options_);
@@ -118,7 +120,7 @@ class PublicationPoller {
     for (const MissedPublication& publication : publications) {
       try_run_step(publication, [&] {
         const std::optional<Path> directory = resolve_directory(roots_, publication.directory);
-        if (directory && is_replaced(read_manifest_in(*directory), publication)) {
+        if (directory && is_replaced(read_manifest_in(*directory), publication) && is_still_published(publication)) {
           removals.try_emplace(&publication, *directory, publication);
         } else {
           applied_publications.push_back(publication);
@@ -133,6 +135,28 @@ class PublicationPoller {
       });
     }
     return applied_publications;
+  }
+
+  // The user may have deleted the later export, or restored an earlier one, and the numbers depend on clients' clocks.
+  // Throws if the answer is not known yet.
+  bool is_still_published(const MissedPublication& publication) {
+    const ExportDirectoryRequest request{.target = {.directory = publication.directory, .export_id = "none"}};
+    std::string undecided_address;
+    for (const std::string& address : publication.witness_addresses) {
+      try {
+        if (!failed_addresses_.contains(address)) {
+          const DirectoryInventory inventory = client_.call_method(address, request, options_);
+          if (inventory.published.manifest_hash == publication.manifest_hash) return true;
+          // Otherwise it has the assembly: the client's directory is published after the report.
+          if (inventory.max_publication_number != publication.publication_number) continue;
+        }
+      } catch (const Error& error) {
+        if (error.get_code() == ErrorCode::kUnavailable) failed_addresses_.insert(address);
+      }
+      undecided_address = address;
+    }
+    if (undecided_address.empty()) return false;
+    throw_error(ErrorCode::kUnavailable, "the exporter at {} has not confirmed the later export", undecided_address);
   }
 
   // Logs only the first of a directory's consecutive failures.
@@ -153,6 +177,7 @@ class PublicationPoller {
   RpcClient& client_;
   CallOptions options_;
   size_t leader_index_ = 0;
+  std::set<std::string> failed_addresses_;    // Of the witnesses in this poll.
   std::set<std::string> failed_directories_;  // Of this poll.
   std::set<std::string> logged_directories_;  // Of the previous one.
 };

@@ -15,9 +15,8 @@
 namespace tercet {
 namespace {
 
-// Exports that differ in it have different keys.
 std::string_view get_encoding_name(const ExportTarget& target) {
-  return target.has_text_addresses ? "parquet-text" : get_format_name(target.format);
+  return tercet::get_encoding_name(get_format_name(target.format), target.has_text_addresses);
 }
 
 std::vector<uint32_t> list_intact_positions(const Json& manifest, const auto& find_size, const auto& read_version,

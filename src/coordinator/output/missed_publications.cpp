@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "base/stored_record.h"
+#include "coordinator/status_routes.h"
 #include "planning/job.h"
 #include "rpc/audit_log.h"
 
@@ -12,7 +13,7 @@ namespace tercet {
 namespace {
 
 constexpr const char* kKeyPrefix = "exports/missed/";
-// Holds 400 directories that 75 machines have missed, or 10,000 that one has.
+// Holds 400 directories that 75 machines have missed, or 5,000 that one has.
 constexpr size_t kMaxTableBytes = 4 * kMiB;
 // Bounds a response, and the transaction that confirms it.
 constexpr size_t kPageRecordCount = 64;
@@ -22,36 +23,52 @@ uint64_t get_record_key(const MissedPublication& publication) {
 }
 
 size_t estimate_record_bytes(const MissedPublicationRecord& record) {
-  size_t size = 192 + record.publication.directory.size() + record.publication.owner.size();
+  size_t size = 192 + 64 * record.publication.witness_addresses.size() + record.publication.directory.size() +
+                record.publication.owner.size();
   for (const std::string& machine : record.machines) size += 112 + 2 * machine.size();
   return size;
 }
 
+// A caller names machines, so it cannot make an exporter connect to another address.
+std::vector<std::string> list_witness_addresses(const ProcessConfig& config, std::span<const std::string> machines) {
+  check_input(machines.size() <= kMaxPublicationWitnessCount, "field \"witnesses\" has more than {} machines",
+              kMaxPublicationWitnessCount);
+  std::vector<std::string> addresses;
+  for (const WorkerEndpoint& exporter : reload_config(config).exporters) {
+    if (std::ranges::contains(machines, exporter.machine)) addresses.push_back(exporter.address);
+  }
+  return addresses;
+}
+
 }  // namespace
 
-MissedPublicationTable::MissedPublicationTable(MetadataStore& store, HttpServer& http_server, RpcServer& rpc_server)
+MissedPublicationTable::MissedPublicationTable(const ProcessConfig& config, MetadataStore& store,
+                                               HttpServer& http_server, RpcServer& rpc_server)
     : store_(store) {
   store.read_prefix(kKeyPrefix, [&](const std::string&, const Bytes& value) {
     const auto record = decode_stored_record<MissedPublicationRecord>(value);
     apply_record(get_record_key(record.publication), record);
   });
   // The directory is a query parameter, since JSON cannot hold a name that is not UTF-8.
-  http_server.add_json_route("POST", "/v1/missed-publications", [this](const HttpRequest& request, const Json& body) {
-    check_feature_enabled("a missed publication", MissedPublication::kSinceVersion);
-    check_input(body.is_object(), "the body must be an object");
-    FieldReader reader(body);
-    const MissedPublication publication{
-        request.parameters.contains("directory") ? request.parameters.at("directory") : "",
-        static_cast<int64_t>(reader.read_unsigned("generation")),
-        static_cast<int64_t>(reader.read_unsigned("publication_number")),
-        request.caller.is_administrator() ? "" : request.caller.token_name};
-    check_input(publication.directory.starts_with('/') && publication.directory.size() <= PATH_MAX &&
-                    !publication.directory.contains('\0'),
-                "parameter \"directory\" must be an absolute path of at most {} bytes", PATH_MAX);
-    add_publication(publication, {std::from_range, reader.read_strings("machines")});
-    log_audit_event(request.caller.token_name, request.action, publication.directory);
-    return Json::object();
-  });
+  http_server.add_json_route(
+      "POST", "/v1/missed-publications", [this, config](const HttpRequest& request, const Json& body) {
+        check_feature_enabled("a missed publication", MissedPublication::kSinceVersion);
+        check_input(body.is_object(), "the body must be an object");
+        FieldReader reader(body);
+        const MissedPublication publication{
+            request.parameters.contains("directory") ? request.parameters.at("directory") : "",
+            static_cast<int64_t>(reader.read_unsigned("generation")),
+            static_cast<int64_t>(reader.read_unsigned("publication_number")),
+            reader.read_unsigned("manifest_hash"),
+            list_witness_addresses(config, reader.read_strings("witnesses")),
+            request.caller.is_administrator() ? "" : request.caller.token_name};
+        check_input(publication.directory.starts_with('/') && publication.directory.size() <= PATH_MAX &&
+                        !publication.directory.contains('\0'),
+                    "parameter \"directory\" must be an absolute path of at most {} bytes", PATH_MAX);
+        add_publication(publication, {std::from_range, reader.read_strings("machines")});
+        log_audit_event(request.caller.token_name, request.action, publication.directory);
+        return Json::object();
+      });
   rpc_server.add_handler<ListMissedPublicationsRequest>(
       HandlerKind::kInline,
       [this](auto request, ByteSpan, Responder responder) { responder.send_response(list_publications(request)); });
@@ -66,12 +83,7 @@ void MissedPublicationTable::add_publication(const MissedPublication& publicatio
   const std::scoped_lock lock(write_mutex_);
   const uint64_t key = get_record_key(publication);
   MissedPublicationRecord record{publication};
-  if (const auto entry = records_.find(key); entry != records_.end()) {
-    const MissedPublication& earlier = entry->second.publication;
-    record.publication.generation = std::max(publication.generation, earlier.generation);
-    record.publication.publication_number = std::max(publication.publication_number, earlier.publication_number);
-    machines.insert_range(entry->second.machines);
-  }
+  if (const auto entry = records_.find(key); entry != records_.end()) machines.insert_range(entry->second.machines);
   record.machines.assign_range(machines);
   check_input(estimate_record_bytes(record) <= kMaxTableBytes / 4, "field \"machines\" needs more than {} bytes",
               kMaxTableBytes / 4);

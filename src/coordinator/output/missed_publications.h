@@ -22,7 +22,8 @@ struct MissedPublicationRecord {
 // It lives as long as the process.
 class MissedPublicationTable {
  public:
-  MissedPublicationTable(MetadataStore& store, HttpServer& http_server, RpcServer& rpc_server);
+  MissedPublicationTable(const ProcessConfig& config, MetadataStore& store, HttpServer& http_server,
+                         RpcServer& rpc_server);
 
  private:
   using Records = std::map<uint64_t, MissedPublicationRecord>;  // By the hash of the owner and the directory.
