@@ -65,7 +65,7 @@ class Night:
     def follow_advice(self, text, subcommand, *arguments, expected_status=0):
         """Run the first `tercet batch SUBCOMMAND` of `text`, with only its placeholders replaced."""
         words = shlex.split(re.search(f"`tercet (batch {subcommand} [^`]*)`", text)[1])
-        words = [{"ID": "night", "DIR": self.options[1]}.get(word, word) for word in words]
+        words = [{"ID": "night", "NAME": "sorted", "DIR": self.options[1]}.get(word, word) for word in words]
         return self.cluster.run_command(*words, *arguments, expected_status=expected_status)
 
     def lose_machine(self, machine):
@@ -185,6 +185,76 @@ def test_the_advised_repair_publishes_a_committed_export(night, source):
     night.follow_advice(stderr, "repair")
     night.check_exports(["sorted"], ".csv")
     night.cluster.run_command("batch", "wait", "night")
+
+
+@pytest.mark.parametrize(("failpoint", "action"), [("before_resume", "disk_full"), ("before_pin_snapshot", "error")])
+def test_the_advised_rerun_exports_a_batch_that_a_new_leader_could_not_resume(night, failpoint, action):
+    cluster, gate = night.cluster, FailpointGate(night.cluster, "export.before_lease")
+    process = cluster.start_command(*night.make_command(), "--format", "csv")
+    gate.wait_for_thread()
+    leader_id = cluster.wait_for_leader()
+    cluster.kill_process(leader_id)
+    cluster.set_failpoint(f"batch.{failpoint}", f"once {action}")
+    cluster.start_process(leader_id)
+    gate.release_thread()
+    night.follow_advice(cluster.finish_command(process, expected_status=4).stdout, "rerun", "--run-id", "rerun")
+    night.check_exports(suffix=".csv", batch_id="rerun")
+
+
+def test_the_advised_rerun_completes_an_export_whose_repair_has_other_boundaries(night):
+    night.cluster.run_command(*night.make_command({"sorted": SORT}), "--format", "csv")
+    night.list_paths("sorted")[0].unlink()
+    night.cluster.set_failpoint("repair.change_boundaries", "enable")
+    stderr = night.cluster.run_command("batch", "repair", "night", *night.options, expected_status=4).stderr
+    night.follow_advice(stderr, "rerun", "--run-id", "rerun")
+    night.check_exports(["sorted"], ".csv", batch_id="rerun")
+
+
+def test_a_rerun_without_its_snapshot_advises_the_current_data(night):
+    night.cluster.run_command(*night.make_command(), "--format", "csv")
+    night.cluster.run_command("dataset", "expire", "events", "--before", "2024-10-05")
+    night.values = [value for value in night.values if value % 3 != 0]
+    command = ["batch", "rerun", "night", "--all", *night.options]
+
+    def read_refusal():
+        result = night.cluster.run_command(*command, expected_status=None)
+        return result.returncode != 0 and result.stderr
+
+    stderr = wait_until(read_refusal, "the leader has released the snapshot")
+    night.cluster.run_command(*command, stderr.split("`")[1], "--run-id", "rerun")
+    night.check_exports(suffix=".csv", batch_id="rerun")
+
+
+@pytest.mark.parametrize("subcommand", ["wait", "repair"])
+def test_the_advised_export_writes_a_stored_output(night, subcommand):
+    night.cluster.run_command(*night.make_command({"sorted": SORT})[:4])
+    stderr = night.cluster.run_command("batch", subcommand, "night", *night.options, expected_status=2).stderr
+    night.cluster.run_command(*stderr.split("`")[1].split()[1:], "night.0", "--output", "output/sorted")
+    night.check_exports(["sorted"])
+
+
+def test_the_advised_option_selects_among_the_formats_of_a_batch(night):
+    night.cluster.run_command(*night.make_command({"sorted": SORT, "second": SORT}), "--format", "csv")
+    command = ["batch", "repair", "night", *night.options]
+    Path("output/second").rename("second")
+    night.cluster.run_command(*command, "--format", "parquet")
+    shutil.rmtree("output/second")
+    Path("second").rename("output/second")
+    stderr = night.cluster.run_command(*command, expected_status=2).stderr
+    night.cluster.run_command(*command, re.search("differ in (.+?): .*; pass that option", stderr)[1], "csv")
+    night.check_exports(["sorted", "second"], ".csv")
+
+
+def test_the_advised_restart_starts_the_exporters_of_a_distributed_run(night):
+    command = [*night.make_command(), "--distributed"]
+    stderr = night.cluster.run_command(*command, expected_status=2).stderr
+    assert "pass --export-root to `cluster up`, then restart the coordinators" in stderr
+    night.cluster.run_command("cluster", "up", "--export-root", night.root / "client")
+    for process_id in night.cluster.list_process_ids("coordinator"):
+        night.cluster.run_command("cluster", "stop", process_id)
+        night.cluster.start_process(process_id)
+    night.cluster.run_command(*command)
+    night.check_exports()
 
 
 def test_the_advised_rerun_restores_deleted_output(night):

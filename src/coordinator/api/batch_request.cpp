@@ -46,10 +46,9 @@ void read_repair(BatchRun& original, MetadataStore& store, FieldReader& reader, 
   lock.unlock();
   check_input(submission.is_streaming, "batch \"{}\" stores its output; use `tercet export`", submission.id);
   check_input(!submission.repair, "batch \"{}\" is itself a repair; repair the original batch", submission.id);
-  check_input(
-      !submission.planning_inputs.empty(),
-      "batch \"{}\" ran under version 0.1.0, whose exports have no export_id; use `tercet batch rerun --only NAME`",
-      submission.id);
+  check_input(!submission.planning_inputs.empty(),
+              "batch \"{}\" ran under version 0.1.0, whose exports have no export_id; use {}", submission.id,
+              format_rerun_command(submission, " --only NAME"));
   submission.repair = {.batch_id = submission.id, .submit_unix_ms = submission.get_export_submit_unix_ms()};
   const std::vector<JobIndex> indexes = select_jobs(original, reader, true);
   for (JobRecord& record : BatchStore(store).read_jobs(submission.id)) {

@@ -70,6 +70,13 @@ std::optional<PlanningInputs> try_decode_planning_inputs(ByteSpan bytes) {
   return inputs;
 }
 
+std::string format_rerun_command(const BatchSubmission& submission, std::string_view options) {
+  // A repair's job has succeeded in the original batch, so a rerun selects it only by name.
+  return format_text("`tercet batch rerun {}{}{}`",
+                     submission.repair ? submission.repair->batch_id + " --only NAME" : submission.id, options,
+                     submission.is_streaming ? " --output DIR" : "");
+}
+
 uint32_t find_first_replayable_revision(const BatchSubmission& submission) {
   const std::string planner_version = get_planner_version();
   for (uint32_t revision = submission.revisions.size(); revision > 0; --revision) {

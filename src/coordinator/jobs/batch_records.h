@@ -27,6 +27,10 @@ struct PlanningInputs {
 Bytes encode_planning_inputs(PlanningInputs inputs);
 std::optional<PlanningInputs> try_decode_planning_inputs(ByteSpan bytes);
 
+// Returns the command, in backquotes, that runs an unsuccessful job of `submission` again and replaces its export.
+// `options` is empty or starts with a space.
+std::string format_rerun_command(const BatchSubmission& submission, std::string_view options = {});
+
 // Only the release that wrote a ledger can replay it. Returns the revision after the last one of another release, or 0.
 uint32_t find_first_replayable_revision(const BatchSubmission& submission);
 

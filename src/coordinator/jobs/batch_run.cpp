@@ -108,7 +108,8 @@ void BatchRun::end_abandoned_jobs() {
     if (job.lifecycle.has_ended()) continue;
     job.lifecycle.end_with_error(OutcomeKind::kAborted,
                                  "its batch ended without a stored result for it: --coordinator-memory was too small "
-                                 "to resume the batch, or the metadata is damaged; `tercet batch rerun` runs it again");
+                                 "to resume the batch, or the metadata is damaged; " +
+                                     format_rerun_command(table_->get_submission()) + " runs it again");
     finalize_job(job);
     job.report["elapsed_seconds"] = (inherited_summary_.end_unix_ms - inherited_summary_.submit_unix_ms) / 1e3;
     job.lifecycle.apply_event(JobEvent::kOutcomeStored);
@@ -223,9 +224,10 @@ void BatchRun::queue_plans(PlanningResult planning, uint32_t revision, bool is_r
       } else if (!job.estimate.refusal_reason.empty()) {
         job.lifecycle.end_job({.kind = OutcomeKind::kRefused, .error = job.estimate.refusal_reason});
       } else if (!snapshots_.contains(job.spec.dataset)) {
-        job.lifecycle.end_with_error(
-            OutcomeKind::kAborted,
-            "its snapshot no longer exists; `tercet batch rerun --current-data` reads a new one");
+        job.lifecycle.end_with_error(OutcomeKind::kAborted,
+                                     "its snapshot no longer exists; " +
+                                         format_rerun_command(table_->get_submission(), " --current-data") +
+                                         " reads a new one");
       } else {
         estimated_seconds_[job.spec.index] =
             estimate_work_seconds(job.spec, job.estimate, inputs->datasets, inputs->cluster);

@@ -45,6 +45,7 @@ DatasetSnapshots pin_readable_snapshots(StorageService& storage, const BatchSumm
   DatasetSnapshots snapshots;
   for (const std::string& dataset : summary.held_datasets) {
     try {
+      evaluate_failpoint("batch.before_pin_snapshot");
       if (auto snapshot = storage.pin_snapshot(dataset, summary.sequence)) snapshots[dataset] = std::move(snapshot);
     } catch (const Error& error) {  // A batch from a rolled-back etcd must not stop the leader.
       spdlog::warn("snapshot_lost batch={} error={:?}", summary.id, std::string_view(error.what()));
@@ -70,7 +71,7 @@ DatasetSnapshots pin_manifest_snapshots(StorageService& storage, const Manifest&
     }
   }
   if (conflict && snapshots.empty()) {
-    throw_error(ErrorCode::kConflict, "{}; `tercet batch rerun --current-data` reads a new snapshot", conflict->what());
+    throw_error(ErrorCode::kConflict, "{}; `--current-data` makes a rerun read a new snapshot", conflict->what());
   }
   return snapshots;
 }
@@ -157,6 +158,7 @@ void BatchService::resume_batch(const BatchSummary& summary) {
   if (has_caused_memory_failure(summary))
     throw MemoryLimitError("it was the largest batch when the leader ran out of memory");
   spdlog::info("batch_resumed batch={}", summary.id);
+  evaluate_failpoint("batch.before_resume");
   const auto run = load_batch(summary);
   if (!run->get_table().get_submission().is_streaming) services_.storage.hold_orphans(run);
   // Without a snapshot, its jobs abort.

@@ -5,6 +5,8 @@
 #include "coordinator/membership.h"
 #include "coordinator/scheduling/scheduler.h"
 
+#include "base/failpoint.h"
+
 namespace tercet {
 namespace {
 
@@ -64,7 +66,9 @@ void PartTable::set_result(Json result, std::vector<RankOffsets> rank_offsets) {
 }
 
 bool PartTable::try_restore_result(const JobOutputRecord& record, Json result) {
-  if (!std::ranges::equal(stages_, record.stage_hashes, {}, &PartStage::parameter_hash)) return false;
+  if (evaluate_failpoint("repair.change_boundaries") ||
+      !std::ranges::equal(stages_, record.stage_hashes, {}, &PartStage::parameter_hash))
+    return false;
   set_result(std::move(result), list_rank_offsets(record));
   return true;
 }
