@@ -113,12 +113,17 @@ struct TrackedFile {
   std::string unterminated_text;              // The leading text, if the file has one record, which may be incomplete.
   std::vector<uint64_t> scattered_checksums;  // Ascending; see FileVersion.
   std::vector<uint64_t> cancelled_checksums;  // Likewise, of the records that it may cancel.
-  bool is_size_exact = false;                 // `status` still held after `records` were read.
+  // Those that are the first record of a stored file. They may be absent if `cancelled_checksums` has all.
+  std::set<uint64_t> cancelled_first_checksums;
+  bool is_size_exact = false;       // `status` still held after `records` were read.
   std::vector<TrackedFile> copies;  // The other files of this ingest that had the same records, and are skipped.
   // Of the first records, which earlier ingests have stored.
   uint64_t stored_record_count = 0;
   uint64_t stored_checksum = 0;
   uint32_t stored_added_column_count = 0;
+  // If some of those were stored with the default of an added column, which the file does not have: their count, and
+  // the `added_column_count` of that time.
+  std::optional<std::pair<uint64_t, uint32_t>> defaulted_prefix;
   uint64_t repeated_checksum = 0;  // Of the version at its path, if it starts with that, but is stored in full.
   // Of the ingests that cancelled an earlier version.
   std::set<std::string> predecessor_retraction_ids;

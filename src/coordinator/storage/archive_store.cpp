@@ -110,7 +110,8 @@ std::vector<WorkerId> ArchiveStore::write_copies(std::span<const Peer> peers, ui
   for (auto deadline = Clock::now() + kRecorderWaitTimeout; Clock::now() < deadline;) {
     writes.remove_if(advance_write);
     if (const Lock lock = catalog_.acquire_lock(); true)
-      writes.remove_if([&](const Write& write) { return replicas_.is_down_for(replicas_.get_worker(write.peer.id), 0s); });
+      writes.remove_if(
+          [&](const Write& write) { return replicas_.is_down_for(replicas_.get_worker(write.peer.id), 0s); });
     if (writes.empty()) break;
     if (domains.size() >= kAcknowledgedCopyCount) deadline = std::min(deadline, Clock::now() + kExtraCopyTimeout);
     std::vector<pollfd> events;
@@ -196,8 +197,7 @@ std::optional<ArchiveStore::Inventory> ArchiveStore::start_repair() {
   {
     const Lock lock = catalog_.acquire_lock();
     std::vector<Peer> recorders = list_peers(/*are_recorders=*/true);
-    if (!is_enabled() ||
-        (!is_repair_due_ && recorders == repaired_recorders_ && Clock::now() < next_repair_time_))
+    if (!is_enabled() || (!is_repair_due_ && recorders == repaired_recorders_ && Clock::now() < next_repair_time_))
       return {};
     is_repair_due_ = false;
     repaired_recorders_ = std::move(recorders);
@@ -227,7 +227,8 @@ void ArchiveStore::finish_repair(const Inventory& inventory) {
     }
   }
   std::vector<Peer> former_recorders;
-  const bool has_every_recorder = std::ranges::equal(inventory | std::views::keys, catalog_.get_catalog().recorders.ids);
+  const bool has_every_recorder =
+      std::ranges::equal(inventory | std::views::keys, catalog_.get_catalog().recorders.ids);
   if (has_every_recorder && are_two_domains_running(repaired_recorders_)) {
     former_recorders = list_peers(/*are_recorders=*/false);
     std::erase_if(former_recorders, [&](const Peer& peer) { return emptied_peers_[peer.id] == peer; });
@@ -274,7 +275,6 @@ void ArchiveStore::read_archives(std::span<const uint64_t> skipped_hashes,
   std::erase_if(unread_archives,
                 [&](const auto& archive) { return std::ranges::binary_search(skipped_hashes, archive.content_hash); });
   if (unread_archives.empty()) return;
-  if (replicas_.is_inventory_pending()) throw Error(ErrorCode::kUnavailable, "workers have yet to report");
   std::vector<Peer> peers = list_peers(/*are_recorders=*/true);
   peers.append_range(list_peers(/*are_recorders=*/false));
   lock.unlock();
@@ -300,8 +300,16 @@ void ArchiveStore::read_archives(std::span<const uint64_t> skipped_hashes,
   lock.lock();
   catalog_.check_serving();
   if (catalog_.get_catalog().position.generation != generation) return;
+  BatchRestoration& restoration = catalog_.get_restoration();
+  restoration.missing_workers.clear();
+  for (const WorkerId id : catalog_.get_catalog().members | std::views::keys) {
+    const bool is_required = !restoration.required_workers || restoration.required_workers->contains(id);
+    if (is_required && !std::ranges::contains(peers, id, &Peer::id)) restoration.missing_workers.insert(id);
+  }
+  if (!restoration.missing_workers.empty())
+    throw Error(ErrorCode::kUnavailable, "workers that are down may have the remaining batch archives");
   for (const SetBatchArchive& archive : unread_archives) catalog_.append_change(SetBatchArchive{archive.batch_id_hash});
-  catalog_.add_lost_batches(unread_archives.size());
+  restoration.lost_batch_count += unread_archives.size();
   spdlog::warn("batches_lost count={}", unread_archives.size());
   catalog_.wait_until_durable(lock);
 }
