@@ -626,8 +626,8 @@ void PlanRun::finish_repair(JobEntry& job) {
     job.lifecycle.apply_event(JobEvent::kPartsVerified);
   } else {
     job.lifecycle.end_with_error(OutcomeKind::kAborted,
-                                 "its parts can no longer be computed with their original boundaries; "
-                                 "`tercet batch rerun --only NAME` computes all of them");
+                                 "its parts can no longer be computed with their original boundaries; " +
+                                     format_rerun_command(submission_) + " computes all of them");
   }
 }
 
