@@ -17,4 +17,6 @@ that version on to the workers, although its catalog has the earlier one.
 **Other servers.** A segment that a client wrote across the restore raised its worker's version, and so the leader's. Workers, coordinators and etcd supervisors
 now learn nothing from the RPC methods that clients may call. `a_segment_from_before_the_restore_does_not_finalize_the_cluster` failed without that.
 
-**Not covered, by reading.** An exporter still learns from a client's request.
+An exporter does learn from its clients, so the leader ignores the version of its polls and token checks too; see `an_export_from_before_the_restore_does_not_finalize_the_cluster`.
+
+**Not covered, by reading.** That exporter keeps the later version until it restarts. On a named host, its address probes can pass it on.

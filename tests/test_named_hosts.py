@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from faults.network import TOOL_ENVIRONMENT, IsolatedCluster, has_network_namespaces
 from support.cluster import Cluster, read_process_state, wait_until
+from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
 
 pytestmark = pytest.mark.skipif(not has_network_namespaces(), reason="network namespaces are not available")
@@ -127,13 +128,17 @@ def test_a_replaced_host_that_returns_stops(start_machines, is_rebooted):
     assert_dataset_equals(administrator, "events", [TABLE])
 
 
-def test_a_replaced_host_that_reconnects_does_not_displace_its_replacement(start_machines):
+def count_displacements(start_machines, restarts_coordinators):
+    """Return how often a leader loses worker-1 after its replaced host has reconnected."""
     administrator, hosts, replacement = start_machines(is_ipv6=False)
     replaced = hosts[1]
     pid = int((replaced.cluster_directory / "run/worker-1.pid").read_text().split()[0])
     run_script(replaced, "ip link set eth0 down")
     assign_name(administrator, hosts, replacement)
     replacement.install_host(administrator)
+    for index, host in enumerate([hosts[0], replacement, hosts[2]] * restarts_coordinators):
+        for verb in ("stop", "start"):
+            host.run_command("cluster", verb, f"coordinator-{index}")
     administrator.wait_until_healthy()
 
     def count_worker_losses():
@@ -143,7 +148,18 @@ def test_a_replaced_host_that_reconnects_does_not_displace_its_replacement(start
     loss_count = count_worker_losses()
     run_script(replaced, "ip link set eth0 up")
     wait_until(lambda: not read_process_state(pid), "the worker of the replaced machine exits")
-    assert count_worker_losses() == loss_count
+    return count_worker_losses() - loss_count
+
+
+def test_a_replaced_host_that_reconnects_does_not_displace_its_replacement(start_machines):
+    assert count_displacements(start_machines, restarts_coordinators=False) == 0
+
+
+@mark_open_bug("a new leader does not know the replaced incarnations", is_strict=False)
+def test_a_replaced_host_does_not_displace_its_replacement_under_a_new_leader(start_machines):
+    displacement_count = count_displacements(start_machines, restarts_coordinators=True)
+    with raise_as_bug():
+        assert displacement_count == 0
 
 
 def test_a_name_that_leads_to_another_host_stops_no_process(start_machines):

@@ -344,11 +344,17 @@ RpcServer::~RpcServer() = default;
 
 std::string RpcServer::get_address() const { return state_->listener.get_address(); }
 
+// Returns whether a request can have the feature version from before a restore. Clients can, and so can exporters,
+// which learn it from their clients' requests.
+static bool may_have_outdated_version(std::string_view method) {
+  const bool is_from_client = is_permitted(Role::kAdmin, method);
+  return method.starts_with("export.") ? !is_from_client : is_from_client || method.starts_with("access.");
+}
+
 void RpcServer::add_encoded_handler(std::string_view method, HandlerKind kind,
                                     std::function<void(ByteSpan, ByteSpan, Responder)> handler) {
   if (state_->context.options.access) report_missing_permission(method);
-  // Clients may call these methods. Only an exporter, which does not poll the leader, learns the version from them.
-  if (is_permitted(Role::kAdmin, method) && !method.starts_with("export.")) {
+  if (may_have_outdated_version(method)) {
     handler = [handle_request = std::move(handler)](ByteSpan message, ByteSpan payload, Responder responder) {
       const UnobservedVersionScope scope;
       handle_request(message, payload, std::move(responder));
