@@ -11,8 +11,9 @@ inline constexpr std::string_view kWholeFileRemedy = "ingest it alone with a new
 
 using PrefixChecksums = std::map<uint64_t, uint64_t>;  // The checksum of a file's first records, by their count.
 
-// Sets the value of each key of `checksums`.
-void compute_prefix_checksums(const TrackedFile& file, const InputOptions& options, PrefixChecksums& checksums);
+// Sets the value of each key of `checksums`. With `is_negated`, the records have the opposite signs.
+void compute_prefix_checksums(const TrackedFile& file, const InputOptions& options, PrefixChecksums& checksums,
+                              bool is_negated = false);
 
 std::string describe_ingests(const FileVersion& version);
 
@@ -24,6 +25,9 @@ bool may_be_start_of(const TrackedFile& file, const FileVersion& longer_version)
 // ones.
 std::vector<RegistryMatch> list_stored_prefixes(const TrackedFile& file, std::span<const RegistryMatch> predecessors,
                                                 const RegistryView& registry, const InputOptions& options);
+// Returns whether the first records of `file`, which `version` has, have the default in each column that was added
+// since.
+bool has_default_values(const TrackedFile& file, const FileVersion& version, const InputOptions& options);
 // Returns the selected checksums of the first `record_count` records of `file`.
 std::set<uint64_t> select_checksums(const TrackedFile& file, uint64_t record_count, const InputOptions& options,
                                     const std::function<bool(uint64_t)>& is_selected);
