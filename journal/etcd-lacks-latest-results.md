@@ -26,7 +26,8 @@ An only etcd member that returns from a snapshot now needs `cluster recover` aft
 
 **Tests.** `test_batch_recovery.py`. Its first four tests failed without the fix. Each recovery of the fault harness must keep the finished batches.
 
-**A bug of the fix.** [An outage during the restoration](outage-during-restoration-loses-batches.md) discarded the remaining batches.
+**Bugs of the fix.** [An outage during the restoration](outage-during-restoration-loses-batches.md), [a batch above the cap](large-archive-restarts-leader.md),
+[a stalled recorder](stalled-recorder-delays-batches.md) and [full disks](full-disks-store-no-archive.md).
 
 **Not covered.** A running batch, including its finished jobs. Batches before `cluster finalize`, since 0.4.0 cannot read the entry. A batch that ends
 while one failure domain is up or the disks are full, until the background pass has copied it. Archives are not scrubbed; a recovery takes the first of five that is intact.

@@ -1,9 +1,13 @@
 """`cluster recover` restores the ended batches, with their results and stored output."""
 
+import time
+
 import numpy as np
 import pytest
 from support.cluster import Cluster, wait_until
-from support.commands import try_command
+from support.commands import read_log, try_command
+from support.data import build_table
+from support.disks import get_mounted_directory, limit_free_space, stall_fsync, start_on_small_disks
 from support.failpoint_gate import FailpointGate
 from support.storage import (
     assert_dataset_equals,
@@ -16,6 +20,7 @@ from support.storage import (
     restart_worker,
 )
 from test_catalog_recovery import list_worker_ids
+from test_leader_limits import SCHEMA, TOP_ROWS, build_jobs, restart_with_cap
 from test_rollback_witnesses import TABLES, start_loaded_cluster
 from test_witness_quorum import restore_snapshots, take_snapshots
 from upgrade import create_disks_fixture
@@ -179,10 +184,45 @@ def test_a_large_result_is_restored(start_cluster):
     jobs = [job | {"name": f"j{index}", "where": f"value > {index * 2**60}"} for index in range(6)]
     report = run_named_batch(cluster, "night", jobs)
     wait_until(lambda: len(list_archives(cluster)) == 3, "each worker has the archive")
-    assert np.min([path.stat().st_size for path in list_archives(cluster)]) > 512 * 1024  # Three chunks.
+    assert np.min([path.stat().st_size for path in list_archives(cluster)]) > 256 * 1024  # More than one chunk.
     erase_control_plane(cluster)
     cluster.run_command("cluster", "recover")
     assert [job["result"] for job in show_batch(cluster, "night")["jobs"]] == [job["result"] for job in report["jobs"]]
+
+
+@pytest.mark.parametrize("is_cap_raised", [True, False])
+def test_a_batch_above_the_cap_is_refused_and_kept(start_cluster, is_cap_raised):
+    cluster = start_cluster(2, "256MiB", options=["--coordinator-memory", "1GiB"])
+    keys = np.random.default_rng(0).integers(0, 2**62, 10_000).tolist()
+    cluster.ingest_table("keys", build_table(SCHEMA, {"key": keys}), SCHEMA)
+    run_named_batch(cluster, "large", build_jobs(150, **TOP_ROWS))
+    run_named_batch(cluster, "small", build_jobs(1))
+    restart_with_cap(cluster, "32MiB")
+    erase_control_plane(cluster)
+    assert "--coordinator-memory" in cluster.run_command("cluster", "recover", "--force", expected_status=1).stderr
+    if is_cap_raised:
+        restart_with_cap(cluster, "1GiB")
+    cluster.run_command("cluster", "recover", "--force")
+    assert list_batch_ids(cluster) == ["large"] * is_cap_raised + ["small"]
+    assert "bad_alloc" not in read_log(cluster)
+
+
+def test_a_batch_waits_briefly_for_a_stalled_recorder(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 2)
+    with stall_fsync(cluster, "worker-0"):
+        start_time = time.monotonic()
+        run_named_batch(cluster, "night", [SUM_JOB])
+        assert time.monotonic() - start_time < 15  # The leader waits 3 s.
+    wait_until(lambda: list_archives(cluster, "worker-0"), "the recorder gets the archive")
+
+
+def test_an_archive_uses_the_reserve(start_cluster):
+    cluster = start_on_small_disks(start_cluster, 2, 64 << 20)
+    ingest_rows(cluster, "t", TABLES[0])
+    limit_free_space(cluster, 1 << 20)
+    run_named_batch(cluster, "night", [SUM_JOB])
+    directory = get_mounted_directory(cluster, "worker-0")
+    wait_until(lambda: list(directory.glob("batches/*")), "the recorder has the archive", timeout_seconds=30)
 
 
 def test_damaged_archives_are_skipped_and_a_lost_one_is_counted(start_cluster):

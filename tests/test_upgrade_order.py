@@ -3,7 +3,7 @@
 import pytest
 from support.cluster import Cluster
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
-from test_rolling_upgrade import NEW, get_leader_status, read_log, restart_processes, run_program
+from test_rolling_upgrade import NEW, OLD, get_leader_status, get_version, read_log, restart_processes, run_program
 from upgrade import create_disks_fixture
 from upgrade.archives import extract_archive
 
@@ -13,6 +13,9 @@ def test_the_next_release_starts_only_after_finalize(tmp_path, request):
     request.addfinalizer(cluster.close_cluster)
     extract_archive(cluster, create_disks_fixture.get_archive_path("0.4.0"))
     cluster.run_command("cluster", "up")
+    error = run_program(cluster, NEW, "cluster", "restart", expected_status=2)["error"]
+    assert "cannot start before the upgrade" in error["message"]
+    assert {process["version"] for process in cluster.list_processes()} == {get_version(OLD)}
     cluster.run_command("cluster", "stop", "worker-1")
     error = run_program(cluster, NEW, "cluster", "start", "worker-1", expected_status=None).get("error")
     assert error and "cannot start before the upgrade" in read_log(cluster, "worker-1")

@@ -8,6 +8,7 @@
 #include "client/cluster_home.h"
 #include "client/cluster_processes.h"
 #include "deployment/provisioning.h"
+#include "metadata/upgrade_check.h"
 
 namespace tercet {
 namespace {
@@ -231,6 +232,9 @@ void restart_cluster(const ClusterLayout& layout, Duration timeout, const Progre
     check_input(has_pid_file(layout, process), "{} was not started by `tercet cluster up`", process.id);
     processes_by_machine[process.machine].push_back(process);
   }
+  // The restarted servers would refuse too, but only after the first machine's were stopped.
+  if (const std::vector<ProcessEntry> processes = list_managed_processes(layout); !processes.empty())
+    check_upgrade_order(read_process_config(layout.get_config_path(processes.front())));
   {
     const File lock = lock_cluster_directory(layout.directory);
     spawn_processes(layout, stop_workers_with_failed_disks(layout, list_managed_processes(layout)));

@@ -20,14 +20,14 @@ bool needs_archive(const BatchSummary& summary) {
   return summary.end_unix_ms != 0 && !summary.is_query() && !summary.id.starts_with(kNetSortBatchPrefix);
 }
 
-std::vector<WorkerId> put_archive(const LeaderServices& services, const std::string& batch_id, bool is_update) {
+std::vector<WorkerId> put_archive(const LeaderServices& services, const std::string& batch_id, ArchiveWrite kind) {
   return services.storage.get_archives().put_archive(
-      batch_id, [&] { return BatchStore(services.store).read_archive(batch_id); }, is_update);
+      batch_id, [&] { return BatchStore(services.store).read_archive(batch_id); }, kind);
 }
 
-void record_archive(const LeaderServices& services, const std::string& batch_id, bool is_update) {
+void record_archive(const LeaderServices& services, const std::string& batch_id, ArchiveWrite kind) {
   try {
-    put_archive(services, batch_id, is_update);
+    put_archive(services, batch_id, kind);
     services.storage.get_archives().wait_until_recorded();
   } catch (const std::exception& exception) {
     spdlog::warn("batch_not_archived batch={} error={:?}", batch_id, std::string_view(exception.what()));
@@ -47,11 +47,11 @@ bool exceeds_memory_cap(const BatchSummary& summary) {
 }  // namespace
 
 void archive_batch(const LeaderServices& services, const BatchSummary& summary) {
-  if (needs_archive(summary)) record_archive(services, summary.id, /*is_update=*/false);
+  if (needs_archive(summary)) record_archive(services, summary.id, ArchiveWrite::kFirst);
 }
 
 void update_batch_archive(const LeaderServices& services, const std::string& batch_id) {
-  record_archive(services, batch_id, /*is_update=*/true);
+  record_archive(services, batch_id, ArchiveWrite::kUpdate);
 }
 
 std::optional<BatchSummary> BatchService::find_next_summary(const std::string& id) {
@@ -72,7 +72,7 @@ void BatchService::repair_archives() {
     if (content_hash != 0 && std::ranges::none_of(*inventory, lacks_copy)) continue;
     const KeyedMutex::Lock batch_lock(batch_mutexes_, summary->id);
     const LoadPermit permit = acquire_load_permit(*summary);
-    const std::vector<WorkerId> holders = put_archive(services_, summary->id, /*is_update=*/false);
+    const std::vector<WorkerId> holders = put_archive(services_, summary->id, ArchiveWrite::kRepair);
     std::erase_if(*inventory,
                   [&](const auto& entry) { return lacks_copy(entry) && !std::ranges::contains(holders, entry.first); });
   }
@@ -98,7 +98,8 @@ void BatchService::restore_archived_batches() {
     if (run && run->get_summary().end_unix_ms == 0)
       throw_error(ErrorCode::kUnavailable, "batch \"{}\" from before the recovery is still ending", summary->id);
     const uint64_t content_hash = archives.find_archive(summary->id);
-    if (content_hash != 0 && store_.read_archive(summary->id).transform(ArchiveStore::hash_content) == content_hash) {
+    if (content_hash != 0 && !exceeds_memory_cap(*summary) &&
+        store_.read_archive(summary->id).transform(ArchiveStore::hash_content) == content_hash) {
       kept_hashes.push_back(content_hash);
       if (!run) restore_batch(*summary);
     } else {
@@ -107,7 +108,7 @@ void BatchService::restore_archived_batches() {
   }
   std::ranges::sort(kept_hashes);
   archives.read_archives(kept_hashes, [&](ByteSpan content) {
-    restore_batch(store_.write_archive(content));
+    restore_batch(store_.write_archive(content, check_load_memory));
     evaluate_failpoint("recover.after_batch");
   });
   store_.write_generation(generation);

@@ -103,9 +103,11 @@ std::optional<Bytes> BatchStore::read_archive(const std::string& id) {
   return encode_stored_record(archive, ArchiveRecord::kSinceVersion);
 }
 
-BatchSummary BatchStore::write_archive(ByteSpan content) {
+BatchSummary BatchStore::write_archive(ByteSpan content,
+                                       const std::function<void(const BatchSummary&)>& check_summary) {
   const auto archive = decode_stored_record<ArchiveRecord>(content);
   auto summary = decode_record<BatchSummary>(archive.summary);
+  check_summary(summary);
   const std::string prefix = get_data_prefix(summary.id);
   WriteBatch writes{.deleted_prefixes = {prefix}};
   size_t put_bytes = 0;

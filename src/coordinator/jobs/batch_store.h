@@ -51,8 +51,8 @@ class BatchStore {
   // Returns the entries of an ended batch as its archive, or nothing if it runs or does not exist.
   std::optional<Bytes> read_archive(const std::string& id);
 
-  // Replaces the entries of the archive's batch, and returns its summary.
-  BatchSummary write_archive(ByteSpan content);
+  // Replaces the entries of the archive's batch, and returns its summary. `check_summary` can refuse that first.
+  BatchSummary write_archive(ByteSpan content, const std::function<void(const BatchSummary&)>& check_summary);
   void write_generation(uint64_t generation);
   void write_batch(const BatchSubmission& record, const BatchSummary& summary);
   // Replaces the submission of a running batch.

@@ -8,17 +8,20 @@
 
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "base/memory_cap.h"
 #include "catalog/batch_archive.h"
 
 namespace tercet {
 namespace {
 
-// The longest wait for recorders that are up.
-constexpr Duration kRecorderWaitTimeout = 10s;
-// How long a write waits for the other recorders once two failure domains have the archive.
+// The longest wait for a recorder that is up to make progress.
+constexpr Duration kRecorderWaitTimeout = 3s;
+// How long a batch waits for further recorders once two failure domains have its archive.
 constexpr Duration kExtraCopyTimeout = 100ms;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kRepairCallTimeout = 3s;
+// A restoration holds an archive, its decoded copy and the values of one transaction.
+constexpr uint64_t kArchiveMemoryFactor = 3;
 constexpr Duration kMaxRepairInterval = 10min;
 constexpr size_t kDeletionsPerRequest = 1024;
 
@@ -57,7 +60,8 @@ bool ArchiveStore::are_two_domains_running(std::span<const Peer> peers) {
   std::set<uint32_t> domains;
   for (const Peer& peer : peers) {
     const StorageWorker& worker = replicas_.get_worker(peer.id);
-    if (worker.can_record && !replicas_.is_down_for(worker, 0s)) domains.insert(peer.domain);
+    if (worker.can_record && !stalled_workers_.contains(peer.id) && !replicas_.is_down_for(worker, 0s))
+      domains.insert(peer.domain);
   }
   return domains.size() >= kAcknowledgedCopyCount;
 }
@@ -68,11 +72,13 @@ uint64_t ArchiveStore::find_archive(const std::string& batch_id) {
 }
 
 // The writes advance independently, so that a slow or paused recorder delays no other.
-std::vector<WorkerId> ArchiveStore::write_copies(std::span<const Peer> peers, uint64_t content_hash, ByteSpan content) {
+std::vector<WorkerId> ArchiveStore::write_copies(std::span<const Peer> peers, uint64_t content_hash, ByteSpan content,
+                                                 ArchiveWrite kind) {
   struct Write {
     const Peer& peer;
     uint64_t offset = 0;
     std::optional<PendingCall> call;
+    Clock::time_point call_time;
   };
   const uint64_t attempt_id = generate_random_bits();
   std::list<Write> writes;
@@ -99,6 +105,7 @@ std::vector<WorkerId> ArchiveStore::write_copies(std::span<const Peer> peers, ui
       const WriteArchiveRequest request{
           content_hash, attempt_id, content.size(), write.offset,
           Bytes(std::from_range, content | std::views::drop(write.offset) | std::views::take(kSegmentChunkBytes))};
+      write.call_time = Clock::now();
       write.offset += request.chunk.size();
       write.call = client_.begin_call(write.peer.address, request, {.timeout = kRepairCallTimeout});
       return false;
@@ -107,13 +114,22 @@ std::vector<WorkerId> ArchiveStore::write_copies(std::span<const Peer> peers, ui
       return true;
     }
   };
-  for (auto deadline = Clock::now() + kRecorderWaitTimeout; Clock::now() < deadline;) {
+  const auto is_abandoned = [&](const Write& write) {
+    const bool has_timed_out = Clock::now() - write.call_time > kRecorderWaitTimeout;
+    if (has_timed_out) stalled_workers_.insert(write.peer.id);
+    return has_timed_out || replicas_.is_down_for(replicas_.get_worker(write.peer.id), 0s);
+  };
+  const auto is_stalled = [&](const Write& write) { return stalled_workers_.contains(write.peer.id); };
+  for (auto deadline = Clock::time_point::max(); Clock::now() < deadline;) {
     writes.remove_if(advance_write);
-    if (const Lock lock = catalog_.acquire_lock(); true)
-      writes.remove_if(
-          [&](const Write& write) { return replicas_.is_down_for(replicas_.get_worker(write.peer.id), 0s); });
+    Lock lock = catalog_.acquire_lock();
+    for (const WorkerId id : holders) stalled_workers_.erase(id);
+    writes.remove_if(is_abandoned);
     if (writes.empty()) break;
-    if (domains.size() >= kAcknowledgedCopyCount) deadline = std::min(deadline, Clock::now() + kExtraCopyTimeout);
+    if (kind != ArchiveWrite::kRepair &&
+        (domains.size() >= kAcknowledgedCopyCount || std::ranges::all_of(writes, is_stalled)))
+      deadline = std::min(deadline, Clock::now() + kExtraCopyTimeout);
+    lock.unlock();
     std::vector<pollfd> events;
     for (const Write& write : writes) events.push_back(write.call.value().get_awaited_event());
     poll(events.data(), events.size(), kPollInterval.count());
@@ -122,14 +138,14 @@ std::vector<WorkerId> ArchiveStore::write_copies(std::span<const Peer> peers, ui
 }
 
 std::vector<WorkerId> ArchiveStore::put_archive(const std::string& batch_id, const ContentReader& read_content,
-                                                bool is_update) {
+                                                ArchiveWrite kind) {
   const KeyedMutex::Lock batch_lock(batch_mutexes_, batch_id);
   Lock lock = catalog_.acquire_lock();
   const DatasetCatalog& catalog = catalog_.get_catalog();
   const uint64_t batch_id_hash = hash_batch_id(batch_id);
   const uint64_t previous_hash = catalog.find_batch_archive(batch_id_hash);
   const uint64_t generation = catalog.position.generation;
-  if (is_update && previous_hash == 0) return {};
+  if (kind == ArchiveWrite::kUpdate && previous_hash == 0) return {};
   bool is_complete = false;
   const boost::scope::scope_exit schedule_repair([&] { is_repair_due_ |= !is_complete; });
   if (!is_enabled()) return {};
@@ -147,7 +163,7 @@ std::vector<WorkerId> ArchiveStore::put_archive(const std::string& batch_id, con
   std::vector<WorkerId> holders;
   {
     const ScopedUnlock unlock(lock);
-    holders = write_copies(recorders, content_hash, *content);
+    holders = write_copies(recorders, content_hash, *content, kind);
     evaluate_failpoint("archive.before_commit");
   }
   if (!is_enabled() || catalog.position.generation != generation ||
@@ -255,10 +271,13 @@ std::optional<Bytes> ArchiveStore::read_copy(const Peer& peer, uint64_t content_
   try {
     PendingCall call = client_.start_call(peer.address, ReadArchiveRequest{content_hash});
     call.read_response<EmptyMessage>();
+    check_free_memory(kArchiveMemoryFactor * call.get_remaining_payload_size(), "the restoration of a batch");
     Bytes content(call.get_remaining_payload_size());
     call.read_payload(content);
     if (hash_content(content) != content_hash) throw Error(ErrorCode::kCorrupt, "its content has another hash");
     return content;
+  } catch (const MemoryLimitError&) {
+    throw;
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kUnavailable) throw;
     spdlog::warn("archive_unreadable worker={} content_hash={:016x} error={:?}", peer.id, content_hash,
@@ -270,6 +289,8 @@ std::optional<Bytes> ArchiveStore::read_copy(const Peer& peer, uint64_t content_
 void ArchiveStore::read_archives(std::span<const uint64_t> skipped_hashes,
                                  const std::function<void(ByteSpan)>& consume) {
   Lock lock = catalog_.lock_for_serving();
+  BatchRestoration& restoration = catalog_.get_restoration();
+  if (!restoration.memory_error.empty()) throw Error(ErrorCode::kUnavailable, restoration.memory_error);
   const uint64_t generation = catalog_.get_catalog().position.generation;
   std::vector<SetBatchArchive> unread_archives = catalog_.get_catalog().batch_archives;
   std::erase_if(unread_archives,
@@ -279,16 +300,21 @@ void ArchiveStore::read_archives(std::span<const uint64_t> skipped_hashes,
   peers.append_range(list_peers(/*are_recorders=*/false));
   lock.unlock();
   std::optional<Error> failure;
+  std::string memory_error;
   for (const Peer& peer : peers) {
     if (unread_archives.empty()) return;
     try {
       const std::vector<uint64_t> hashes = list_copies(peer);
       for (SetBatchArchive& archive : unread_archives) {
         if (!std::ranges::binary_search(hashes, archive.content_hash)) continue;
-        const std::optional<Bytes> content = read_copy(peer, archive.content_hash);
-        if (!content) continue;
-        consume(*content);
-        archive.content_hash = 0;
+        try {
+          const std::optional<Bytes> content = read_copy(peer, archive.content_hash);
+          if (!content) continue;
+          consume(*content);
+          archive.content_hash = 0;
+        } catch (const MemoryLimitError& error) {
+          memory_error = error.what();
+        }
       }
     } catch (const Error& error) {
       failure = error;
@@ -300,7 +326,10 @@ void ArchiveStore::read_archives(std::span<const uint64_t> skipped_hashes,
   lock.lock();
   catalog_.check_serving();
   if (catalog_.get_catalog().position.generation != generation) return;
-  BatchRestoration& restoration = catalog_.get_restoration();
+  if (!memory_error.empty() && !restoration.are_large_batches_given_up) {
+    restoration.memory_error = memory_error;
+    throw Error(ErrorCode::kUnavailable, memory_error);
+  }
   restoration.missing_workers.clear();
   for (const WorkerId id : catalog_.get_catalog().members | std::views::keys) {
     const bool is_required = !restoration.required_workers || restoration.required_workers->contains(id);

@@ -6,6 +6,12 @@
 
 namespace tercet {
 
+enum class ArchiveWrite : uint8_t {
+  kFirst,
+  kUpdate,  // It does nothing for a batch without an archive.
+  kRepair,  // Only this waits for a recorder whose last write has timed out.
+};
+
 // The batch archives: their entries in the catalog, and their copies on the recorders. Jobs also run while only one
 // machine is up, so no method waits for a recorder that is down. Its methods take the catalog's lock.
 class ArchiveStore {
@@ -22,9 +28,8 @@ class ArchiveStore {
 
   // Returns the content hash that the catalog lists, or 0.
   uint64_t find_archive(const std::string& batch_id);
-  // Writes the copies, and then lists the archive, unless it was removed meanwhile. With `is_update`, it does nothing
-  // for a batch without one. Returns the workers that have stored it.
-  std::vector<WorkerId> put_archive(const std::string& batch_id, const ContentReader& read_content, bool is_update);
+  // Writes the copies, and then lists the archive, unless it was removed meanwhile. Returns the workers that have it.
+  std::vector<WorkerId> put_archive(const std::string& batch_id, const ContentReader& read_content, ArchiveWrite kind);
   // Throws as CatalogService::check_batches_current if the batch has an archive.
   void remove_archive(const std::string& batch_id);
   // These two wait for the changes so far. The second gives up if too few recorders are up.
@@ -38,7 +43,8 @@ class ArchiveStore {
   void finish_repair(const Inventory& inventory);
 
   // Passes each archive that is not in `skipped_hashes`, which ascend, to `consume`. Removes those without an intact
-  // copy, or throws kUnavailable while a worker that may have one is down; see BatchRestoration.
+  // copy, or throws kUnavailable while a worker that may have one is down, or while one exceeds the memory cap; see
+  // BatchRestoration.
   void read_archives(std::span<const uint64_t> skipped_hashes, const std::function<void(ByteSpan)>& consume);
 
  private:
@@ -56,7 +62,8 @@ class ArchiveStore {
   std::vector<Peer> list_peers(bool are_recorders);
   bool are_two_domains_running(std::span<const Peer> peers);
 
-  std::vector<WorkerId> write_copies(std::span<const Peer> peers, uint64_t content_hash, ByteSpan content);
+  std::vector<WorkerId> write_copies(std::span<const Peer> peers, uint64_t content_hash, ByteSpan content,
+                                     ArchiveWrite kind);
   std::vector<uint64_t> list_copies(const Peer& peer);
   std::optional<Bytes> read_copy(const Peer& peer, uint64_t content_hash);
   void delete_copies(const Peer& peer, std::span<const uint64_t> content_hashes);
@@ -68,6 +75,7 @@ class ArchiveStore {
   KeyedMutex batch_mutexes_;  // Serialize put_archive.
   // Guarded by the catalog's lock.
   std::multiset<uint64_t> pending_hashes_;  // Of the archives that are being written.
+  std::set<WorkerId> stalled_workers_;      // Their last writes have timed out.
   bool is_repair_due_ = true;
   // Used by the thread that repairs.
   std::vector<Peer> repaired_recorders_;

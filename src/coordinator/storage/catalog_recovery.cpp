@@ -174,6 +174,19 @@ void CatalogRecovery::require_running_workers() {
   }
 }
 
+void CatalogRecovery::check_restoration_memory(bool is_forced) {
+  BatchRestoration& restoration = catalog_.get_restoration();
+  if (restoration.memory_error.empty()) return;
+  if (!std::exchange(was_memory_error_reported_, true) || !is_forced) {
+    throw_error(
+        ErrorCode::kConflict,
+        "the catalog is rebuilt, but {}; or repeat the command with --force to give up the batches that do not fit",
+        restoration.memory_error);
+  }
+  restoration.memory_error.clear();
+  restoration.are_large_batches_given_up = true;
+}
+
 // `--force` of the same command was meant for the workers that were down at its start.
 void CatalogRecovery::check_archive_holders(bool is_forced) {
   const std::set<WorkerId>& ids = catalog_.get_restoration().missing_workers;
@@ -181,10 +194,11 @@ void CatalogRecovery::check_archive_holders(bool is_forced) {
   if (ids.empty() || !std::ranges::all_of(ids, is_down)) return;
   if (is_forced && std::ranges::includes(reported_missing_workers_, ids)) return require_running_workers();
   reported_missing_workers_ = ids;
-  throw_error(ErrorCode::kConflict,
-              "the catalog is rebuilt, but {} workers that are down, such as worker-{}, may hold batches that remain to "
-              "be restored; start them, or repeat the command with --force to give those up",
-              ids.size(), *ids.begin());
+  throw_error(
+      ErrorCode::kConflict,
+      "the catalog is rebuilt, but {} workers that are down, such as worker-{}, may hold batches that remain to "
+      "be restored; start them, or repeat the command with --force to give those up",
+      ids.size(), *ids.begin());
 }
 
 void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
@@ -234,6 +248,8 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
       std::max(get_cluster_feature_version(), choose_initial_feature_version(catalog.feature_version));
   if (catalog.feature_version < version) apply_change(RaiseFeatureVersion{version});
   evaluate_failpoint("recover.before_write");
+  catalog_.get_restoration() = {};
+  was_memory_error_reported_ = false;
   require_running_workers();
   catalog_.install_catalog(lock, std::move(catalog));
   was_rebuilt_ = true;
@@ -272,6 +288,7 @@ Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
     throw Error(ErrorCode::kConflict, reason);
   }
   if (!catalog_.are_batches_current()) {
+    check_restoration_memory(is_forced);
     check_archive_holders(is_forced);
     start_time_ = start_time;
     return unfinished;

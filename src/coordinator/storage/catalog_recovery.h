@@ -23,7 +23,9 @@ class CatalogRecovery {
   std::optional<DatasetCatalog> read_catalog(const WorkerDescription& recorder);
   void rebuild_catalog(Lock& lock, bool is_forced);
   void require_running_workers();
-  // Throws kConflict if the restoration of the batches waits for workers. A forced request after that gives them up.
+  // These two throw kConflict if the restoration of the batches waits for workers or for a larger cap. A forced request
+  // after that gives up the remaining batches.
+  void check_restoration_memory(bool is_forced);
   void check_archive_holders(bool is_forced);
 
   CatalogService& catalog_;
@@ -32,8 +34,9 @@ class CatalogRecovery {
   std::mutex mutex_;
   std::optional<Clock::time_point> start_time_;
   bool was_rebuilt_ = false;
+  bool was_memory_error_reported_ = false;
   std::set<WorkerId> reported_missing_workers_;  // By check_archive_holders.
-  std::set<std::string> damaged_recorders_;  // Since the last report.
+  std::set<std::string> damaged_recorders_;      // Since the last report.
 };
 
 }  // namespace tercet

@@ -19,6 +19,8 @@ struct BatchRestoration {
   // An archive is lost only if none of these workers has it. By default they are all members.
   std::optional<std::set<WorkerId>> required_workers;
   std::set<WorkerId> missing_workers;  // Those of them that the last attempt needed, but which were down.
+  std::string memory_error;            // Why the leader's cap has no room for a remaining batch.
+  bool are_large_batches_given_up = false;
   size_t lost_batch_count = 0;
 };
 
@@ -118,7 +120,7 @@ class CatalogService {
   uint64_t awaited_index_ = 0;
   uint64_t witnessed_index_ = 0;  // At most that of `recorded_position_`.
   uint64_t overdue_index_ = 0;
-  uint64_t raise_index_ = 0;  // Of the change by try_finalize_new_cluster.
+  uint64_t raise_index_ = 0;        // Of the change by try_finalize_new_cluster.
   Clock::time_point witness_time_;  // When `witnessed_index_` last advanced, or was last not awaited.
   std::optional<uint64_t> batch_generation_;
   BatchRestoration restoration_;
