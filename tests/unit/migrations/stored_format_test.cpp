@@ -114,7 +114,7 @@ TEST(StoredFormatTest, ReleasedLayoutsAreUnchanged) {
   LayoutPrinter printer;
   printer.describe_types<DatasetCatalog, GroupMember, IndexEntry, StoredWorker, BatchSubmission, BatchSummary,
                          JobRecord, LedgerEntry, LedgerCheckpoint, SummarySet, PartFile, StagedUploads, BucketAssembly,
-                         EncodingRecord, MissedPublicationRecord>();
+                         EncodingRecord, ArchiveRecord, MissedPublicationRecord>();
   printer.lines.insert("CatalogChange " + printer.describe_type<CatalogChange>());
   printer.lines.insert("PartPlacement " + printer.describe_type<PartPlacement>());
   // These pass between two releases during a rolling upgrade.
