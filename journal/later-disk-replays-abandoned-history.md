@@ -27,8 +27,12 @@ the restored history. A recovery now starts a contradicted log if all members an
 
 **Cost.** The leader still stops until `cluster recover`. After a plain rollback of all members, that command reports `is_metadata_replaced` as false.
 
-**Tests.** `test_later_disks.py`. Its first test failed without the first fix, and its last without the second.
+**Tests.** `test_later_disks.py`. Its first test failed without the first fix, and `the_restored_history_can_be_kept_after_a_restart_of_etcd` without the second.
+The last is an expected failure for the case below.
 
 **No fix is possible** if no dataset has changed since the restore. Compare a restore whose later disk returns with an accidental rollback of etcd and of the other disks
 while that disk was off the list: every file is equal, and in the second case the disk has acknowledged ingests that a recovery must install. The evidence is also
 missing while the coordinator that led after the restore is down; the refusal then says that `--force` gives up the catalog's changes.
+
+If the later history has no checkpoint of its own, the recovery instead reports the workers' records as damaged, and `--force` keeps the restored catalog. By reading,
+a worker appends the later disk's tail to its other disks' different records. After an accidental rollback of those disks, that would give up the later changes.

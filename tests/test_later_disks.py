@@ -2,14 +2,15 @@
 
 import pytest
 from support.cluster import wait_until
+from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows, kill_workers
 from test_open_operations_finds import copy_directory, restore_directory
 
 TABLES = [generate_rows(100, 0), generate_rows(200, 100)]
 
 
-def add_later_disks(start_cluster, ingest_count, coordinator_count=1):
-    """Return a restored cluster whose dataset "t" has TABLES. The abandoned history dropped it."""
+def add_later_disks(start_cluster, ingest_count, coordinator_count=1, is_changed=True):
+    """Return a restored cluster whose dataset "t" has TABLES if it `is_changed`. The abandoned history dropped it."""
     cluster = start_cluster(coordinator_count=coordinator_count, options=["--disks", 2])
     ingest_rows(cluster, "t", TABLES[0])
     cluster.stop_cluster()
@@ -22,7 +23,8 @@ def add_later_disks(start_cluster, ingest_count, coordinator_count=1):
     later_disks = {path: path.rename(cluster.create_path()) for path in cluster.cluster_directory.glob("data/*/disk-2")}
     restore_directory(backup_directory, cluster.cluster_directory)
     cluster.run_command("cluster", "up")
-    ingest_rows(cluster, "t", TABLES[1])
+    if is_changed:
+        ingest_rows(cluster, "t", TABLES[1])
     kill_workers(cluster, cluster.list_process_ids("worker"))
     for path, saved_path in later_disks.items():
         saved_path.rename(path)
@@ -82,3 +84,12 @@ def test_the_restored_history_can_be_kept_after_a_restart_of_etcd(start_cluster,
     assert "to keep the catalog's" in cluster.run_command("cluster", "recover", expected_status=1).stderr
     cluster.run_command("cluster", "recover", "--force")
     assert_dataset_equals(cluster, "t", TABLES)
+
+
+@mark_open_bug("every file equals that of an accidental rollback, whose later changes a recovery must install")
+def test_a_later_disk_does_not_change_an_unchanged_restored_cluster(start_cluster):
+    cluster = add_later_disks(start_cluster, 150, is_changed=False)
+    cluster.run_command("cluster", "recover", expected_status=None)
+    dataset_count = cluster.run_json("cluster", "recover", "--force")["dataset_count"]
+    with raise_as_bug():
+        assert dataset_count == 1
