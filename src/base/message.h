@@ -23,6 +23,7 @@
 #include <cereal/types/variant.hpp>
 #include <cereal/types/vector.hpp>
 #include <cstring>
+#include <functional>
 
 #include "base/error.h"
 #include "base/feature_version.h"
@@ -30,12 +31,20 @@
 
 namespace tercet {
 
+using PieceConsumer = std::function<void(ByteSpan)>;
+
 class MessageWriter : public cereal::OutputArchive<MessageWriter, cereal::AllowEmptyClassElision> {
  public:
-  explicit MessageWriter(Bytes& output, FeatureVersion version = kNewestFeatureVersion)
-      : OutputArchive(this), output_(output), version_(version) {}
+  // With `consume_piece`, it passes on and clears `output` whenever that has grown large. The last piece stays in it.
+  explicit MessageWriter(Bytes& output, FeatureVersion version = kNewestFeatureVersion,
+                         const PieceConsumer* consume_piece = nullptr)
+      : OutputArchive(this), output_(output), version_(version), consume_piece_(consume_piece) {}
   FeatureVersion get_version() const { return version_; }
   void write_bytes(const void* data, size_t size) {
+    if (consume_piece_ != nullptr && output_.size() >= kMiB) {
+      (*consume_piece_)(output_);
+      output_.clear();
+    }
     const size_t offset = output_.size();
     output_.resize(offset + size);
     if (size > 0) std::memcpy(output_.data() + offset, data, size);
@@ -44,6 +53,7 @@ class MessageWriter : public cereal::OutputArchive<MessageWriter, cereal::AllowE
  private:
   Bytes& output_;
   FeatureVersion version_;
+  const PieceConsumer* consume_piece_;
 };
 
 class MessageReader : public cereal::InputArchive<MessageReader, cereal::AllowEmptyClassElision> {
@@ -216,6 +226,19 @@ Bytes encode_rpc_message(const T& value) {
   Bytes output;
   MessageWriter{output, version}(version, value);
   return output;
+}
+// Passes the same bytes to `consume_piece`, without holding them all.
+template <class T>
+void stream_rpc_message(const T& value, FeatureVersion version, const PieceConsumer& consume_piece) {
+  Bytes output;
+  MessageWriter{output, version, &consume_piece}(version, value);
+  consume_piece(output);
+}
+template <class T>
+uint64_t count_rpc_message_bytes(const T& value, FeatureVersion version) {
+  uint64_t size = 0;
+  stream_rpc_message(value, version, [&](ByteSpan piece) { size += piece.size(); });
+  return size;
 }
 template <class T>
 T decode_rpc_message(ByteSpan input) {

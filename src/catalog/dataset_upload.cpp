@@ -82,12 +82,13 @@ uint64_t estimate_commit_memory(const IngestProvenance& provenance) {
          provenance.registry_entries.transform(estimate_registry_memory).value_or(0);
 }
 
-Json wrap_message(ByteSpan message) {
-  // The frame uses a fraction of this buffer, and the uninitialized rest takes no resident memory.
-  const size_t capacity = ZSTD_compressBound(message.size());
-  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(capacity);
-  const ByteSpan frame = compress_message_into(message, {buffer.get(), capacity});
+Json wrap_frame(ByteSpan frame) {
   return {{"version", kUploadProtocolVersion}, {"message", encode_base64(view_text(frame))}};
+}
+
+Json wrap_message(ByteSpan message) {
+  return wrap_frame(
+      compress_message(message.size(), [&](const PieceConsumer& consume_piece) { consume_piece(message); }));
 }
 
 Bytes unwrap_message(const Json& document) {

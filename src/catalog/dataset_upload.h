@@ -6,6 +6,7 @@
 
 #include "catalog/dataset_group.h"
 #include "catalog/ingest_index_file.h"
+#include "catalog/message_compression.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
 
@@ -54,8 +55,18 @@ struct UploadedGroup {
   std::vector<ReplicaReceipt> receipts;
 };
 
-// The requests below go to the leader as POST kRoute, wrapped by wrap_message.
+// The requests below go to the leader as POST kRoute, wrapped by wrap_request. wrap_message wraps their responses.
+Json wrap_frame(ByteSpan frame);
 Json wrap_message(ByteSpan message);
+// It encodes `value` twice, since the commit of many files has over 100 MB, and its frame starts with that size.
+template <class T>
+Json wrap_request(const T& value) {
+  const FeatureVersion version = get_cluster_feature_version();
+  const auto write_pieces = [&](const PieceConsumer& consume_piece) {
+    stream_rpc_message(value, version, consume_piece);
+  };
+  return wrap_frame(compress_message(count_rpc_message_bytes(value, version), write_pieces));
+}
 Bytes unwrap_message(const Json& document);
 
 struct PlacementOffer {

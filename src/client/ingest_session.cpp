@@ -309,7 +309,8 @@ std::optional<IngestReceipt> IngestSession::commit_batch(IngestProvenance proven
   constexpr size_t kMaxUnadmittedFileCount = 256;
   if (const size_t file_count = request.provenance.files.size(); file_count > kMaxUnadmittedFileCount) {
     const uint64_t commit_bytes = state_->uploader ? estimate_commit_memory(request.provenance) : 0;
-    const uint64_t message_bytes = estimate_message_memory(encode_rpc_message(request).size());
+    const uint64_t message_bytes =
+        estimate_message_memory(count_rpc_message_bytes(request, get_cluster_feature_version()));
     call_upload_route(state_->cluster, AdmitCommitRequest{file_count, commit_bytes + message_bytes});
   }
   evaluate_failpoint("ingest.before_commit");

@@ -21,7 +21,7 @@ Request::Response call_upload_route(ClusterClient& cluster, const Request& reque
   // For the audit log: the leader denies a request without decoding its body.
   if constexpr (requires { request.dataset; }) target += "?dataset=" + encode_url_component(request.dataset);
   return decode_rpc_message<typename Request::Response>(
-      unwrap_message(cluster.call_api("POST", target, wrap_message(encode_rpc_message(request)))));
+      unwrap_message(cluster.call_api("POST", target, wrap_request(request))));
 }
 
 struct EncodedSegment {
