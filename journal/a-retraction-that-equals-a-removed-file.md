@@ -6,8 +6,6 @@
 - **Cause:** `RetractionIndex` omitted each retraction with a content key, and that key outlives an undo.
 - **Fix:** that rule is deleted. Before `cluster finalize`, the successor entry of a version tells which retractions
   preceded it. This also lets a log grow that was corrected then with several files of retractions, which was refused.
-- **Cost:** a grown log is again refused if the retraction of another file has a sampled record of it, and at least as
-  many records. So can be one that was corrected twice before `cluster finalize`, or whose earlier version was retracted last
-  (FI1 to FI3; expected failures in `test_open_retractions.py`). The fix stays, since lost rows are worse than a refusal.
+- **Cost:** it caused [the refusal of live logs](retraction-of-other-file-refuses-log.md), which is fixed.
 - **Tests:** `test_a_grown_log_is_refused_after_a_retraction_that_equals_a_removed_file`,
   `test_only_a_retraction_after_a_correction_before_finalize_refuses_the_log`.

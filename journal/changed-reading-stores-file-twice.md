@@ -8,11 +8,14 @@ status 0, and doubles `bytes`. So does `--skip-stored` on a copy at another path
 **Cause.** A file is recognized by the digest of its records, and [scaling the kept counter](sampling-kept-counter.md) changed them. Only
 `--skip-stored` also recognizes an unchanged path, inode, size and times. Any other fix that changes a stored value should have the same effect.
 
-**Fix.** A plain ingest refuses a file whose path, status and record count are those of a live version from before feature version 7, if its
-records differ. The error names `--skip-stored`, `--replace` and a new `--batch-id`.
+**Fix.** An ingest refuses a file that has the bytes, but not the records, of a live version from before feature version 7 at any path of its input. That covers
+an unchanged or touched file, and a rotated log whose successor is in the input.
 
 **Cost.** Storing such a file, or any unchanged object, a second time with another `--map` needs a new `--batch-id`.
 
 **Test.** `ingest_changed_readings`. It gets the records of 0.4.0 from `--no-scale-column`.
 
-**Open.** A copy at another path, a file with other times, or one with another record count is still stored again. The registry finds no version by its bytes.
+**Failed attempt** for a copy at another path (14887b98). The leader listed the byte hashes of all such versions, which passed the test. But every ingest into any dataset then read the whole index: one small
+file took 0.6 s beside 100,000, with no end to that cost. It was reverted. An index of those hashes that `cluster finalize` builds once is left to try.
+
+**No fix is possible** for a compressed or converted copy. Neither its bytes nor its records are those of the stored file, just as for a new file.

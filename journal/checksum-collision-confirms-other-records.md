@@ -39,3 +39,6 @@ Both checksums are invertible, so one chosen word gave a file the count and chec
 
 No report shows a keyed checksum. The two older checksums are still sent, and decide alone for an ingest of 0.3.1. So a constructed file can
 match such an ingest until it is forgotten. Refusing these matches would have refused every true repeat from a pipe too.
+
+No fix is possible for those ingests. Let F and G collide and differ in one row. In one history 0.3.1 stores F, and in another G, and `dataset delete` then removes that row.
+Both leave the same index and records, and F is a repeat only in the first.

@@ -13,7 +13,6 @@ in the log's statistics exempt it, so a table that deletes its oldest files can 
 **Cost.** Registry lookups of the removed files. Without such statistics, files that follow a deletion of stored rows in the same partition are refused
 until that commit expires. No format changes.
 
-**Limits.** Once the deleting commit has expired, or the table has moved, only an exact repeat is recognized. The removed files' keys are not in the
-commit's guard, so an ingest that overlaps another one's first storing of a removed file does not notice it.
+**Limits.** Once the deleting commit has expired, only [a file's first record](delta-unstored-column-exempts-reload.md) is recognized, and if the table has moved too, only an exact repeat.
 
 **Tests.** `test_a_reloaded_file_is_skipped` and `test_rows_that_are_reloaded_in_other_files_are_refused` in `tests/test_ingest_delta_history.py`.

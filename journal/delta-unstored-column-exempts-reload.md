@@ -8,6 +8,14 @@ stores them twice too.
 
 **Cause.** `may_share_rows` and `get_removals` use all columns of the table, although rows that differ only in omitted ones are equal records.
 
-**Proposed fix.** Use only the statistics and partition values of the fields that the ingest reads.
+**Fix.** A new file is also compared by its records, which have only the dataset's columns. It is refused, or skipped as a repeat, if it has the first record of a live stored file that has left its
+table. The [list of first records](large-retraction-is-missed.md) finds those without the log. So this also covers an expired deletion, a vacuumed file and a change of the partition columns (TC6).
 
-**Test.** `test_rows_that_are_reloaded_with_another_load_number_are_stored_once` in `tests/test_open_table_finds.py`, an expected failure.
+**Rejected by reasoning.** Ignoring the ranges and partitions of the columns that the dataset lacks. A table's `day` is often the only column that separates its appends from its deleted files,
+and each append would then be refused until the deleting commit expires.
+
+**Cost.** An ingest of new Delta Lake files reads the index, 0.9 s beside 100,000 files instead of 0.07 s, and reads each new file once more per schema.
+
+**Open.** A reload that lacks the first record of each deleted file, or that follows a move of the table. Listing all sampled records of the files that have left the table is left to try.
+
+**Tests.** `test_a_reload_that_the_log_does_not_show_is_refused` in `tests/test_ingest_delta_reloads.py`, and an expected failure in `tests/test_open_table_finds.py`.

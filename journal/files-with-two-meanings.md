@@ -5,26 +5,30 @@
 **Symptom.** A forgotten batch ID, an edit that keeps few rows, and overlapping files store rows twice. A new file with
 the records or the start of a stored one is skipped or shortened.
 
-**Cause.** Records have no key, and the registry has only 14 of each file.
+**Cause.** Records have no key, and the registry has only a sample of each file.
 
 **Fix.** The repeat of a forgotten ID is refused if the registry has one of its files under that ID. Each skipped or
-shortened file at a new path is named on stderr. The rest is open. An edit in place has the inode, path and sampled
-records of a log after `copytruncate`, and 96 samples would add 0.7 KiB to every file without closing the gap.
-Overlapping files equal two whose records happen to be equal. An equal file equals a copy, and one that starts with a
-deleted file equals a compressed log that grew.
+shortened file at a new path is named on stderr. A file's sample has 96 records instead of 12, so an edit that keeps a tenth of the rows is missed once in 30,000 times
+instead of once in four. An edit of a file with up to 96 records is always noticed.
 
-Both histories of each row leave the same bytes, a new inode and new times, and the client runs only before and after them.
+**Cost.** Up to 670 more bytes per file in the registry. The samples of one ingest are limited to 256 KiB, or else to 12 per file as before. A rotated log that repeats
+a row of its predecessor needs `--store-rewritten` more often.
 
-| Stored | Ordinary history, which must store no row again | Other history |
+**Failed attempt** for an edited file of 0.3.1 (45ecc518, b7c077e3). The index has only its name, record count and sums of hashes, so the attempt refused a file with that name and count. That passed the test, but
+also refused a file with only new rows, as a producer with a fixed number of rows writes. It was reverted. Only the stored records separate the two, and an `ingest` token may not read them.
+A query for clients that may is left to try.
+
+**No fix is possible** for the rest. Both histories of each row leave the same bytes, inodes, times and dataset, and the client runs only before and after them.
+
+| Stored | One history, which must store no row again | Other history, which must store all rows |
 | --- | --- | --- |
 | `monday`: 1, 2, 3 | `cp monday tuesday` | A collector writes 1, 2, 3 to `tuesday`. |
-| The same, then undone | `mv monday tuesday` by way of another file system | The same, and `monday` is deleted. |
+| The same, then undone on purpose | `cp monday tuesday; rm monday` | The same, and `monday` is deleted. |
 | `monday`: 1, 2, 3 | 4 and 5 are appended, and it is moved in that way. | 1 to 5 are written to `tuesday`, and `monday` is deleted. |
+| `a`: 1, 2 | An export of an overlapping period writes 2, 3 to `b`. | A sensor reads 2 again, and then 3, and writes them to `b`. |
+| `log`: 1 to 10,000 | An edit changes all rows but 5,001. | After `copytruncate`, the new rows include another 5,001. |
 
-Whatever part of a file the registry keeps, an edit that changes just that part leaves what a new log at the path would. Only an index of every record
-separates the two.
+A refusal of the last two would need a comparison with every stored record, and would stop each dataset whose values repeat.
 
-**Cost.** None.
-
-**Test.** `test_a_forgotten_batch_is_not_repeated` in `tests/test_ingest_file_rules.py`. `tests/test_storage_groups.py`
-asserted the second copy of a forgotten batch, and now asserts the refusal.
+**Tests.** `test_a_forgotten_batch_is_not_repeated` in `tests/test_ingest_file_rules.py`, `test_an_edit_that_keeps_a_fifth_of_the_rows_is_refused` in `tests/test_ingest_version_history.py`, and
+the expected failures of `tests/test_open_spool.py`. `tests/test_storage_groups.py` asserted the second copy of a forgotten batch, and now asserts the refusal.

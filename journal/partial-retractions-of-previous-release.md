@@ -5,6 +5,8 @@
 - **Cause:** 0.4.0 kept one digest per file of retractions, in the schema of that time, and no list of them.
 - **Fix:** for a version of 0.4.0, the digest of the file's first records in each later schema is looked up, and a retraction refuses the file.
 - **Cost:** at the first growth of such a version, one more read of the file per column that was added since.
-- **Open:** a retraction in several files, whose digests depend on an unknown partition of the rows. No code was tried for it.
-  The fix also needs the file to have the retracted values in the added columns.
-- **Tests:** `test_a_retraction_after_an_added_column_is_noticed`, and the expected failure `test_a_retraction_in_two_files_is_noticed`.
+- **Several files:** digests are additive, so the client compares the negated digest of the log's first records with each run of the remembered ingests with
+  which 0.4.0 stored retractions. The [listing of the index](undone-part-of-previous-release.md) has them.
+- **Open:** a retraction of 0.4.0 that also has other rows, whose parts are separated by other retractions, or that is forgotten. The index has only a sum of hashes for the first, which
+  does not tell its rows, and nothing for the last. The fix for added columns needs the file to have the retracted values in them.
+- **Tests:** `test_a_retraction_after_an_added_column_is_noticed`, and `test_a_retraction_in_two_files_is_noticed`.

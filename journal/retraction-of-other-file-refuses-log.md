@@ -1,13 +1,16 @@
-# The retraction of another file stops a log that shares a row with it
+# The retraction of another file stopped a log that shares a row with it (FI1 to FI3)
 
-**Found by** the registry tester (a model).
+**Found by** two registry testers (models).
 
-**Symptom.** Before `cluster finalize`, a log is retracted and stored with a corrected row. When it grows, it is refused as partly retracted.
+**Symptom.** A grown log was refused as partly retracted after the retraction of another file, or of its own earlier version, that had a sampled record of it.
 
-**Cause.** Feature version 6 does not order retractions and versions, and the retraction's sample has rows of the corrected log.
+**Cause.** A retraction's sample attributed it to every file with such a record.
 
-**Fix.** Samples attribute only the retractions that cancel no stored file exactly.
+**Failed attempt.** Exempting each retraction that equals a stored file [lost rows](a-retraction-that-equals-a-removed-file.md), since the content key outlives an undo.
 
-**Cost.** One lookup per logged retraction.
+**Fix.** A retraction's sample has [the first record of each file that it cancels](large-retraction-is-missed.md), which leads to that file's history. The retraction is exempt if that
+history accounts for it, and has at least as many live ingests as retractions.
 
-**Test.** `test_a_log_that_was_corrected_before_finalize_grows` in `tests/test_upgrade_registry.py`.
+**Cost.** Up to a few hundred lookups per retraction, only for a log that would otherwise be refused.
+
+**Tests.** `tests/test_ingest_other_retractions.py`.

@@ -6,6 +6,6 @@
 
 **Cause, by reading.** 0.4.0 wrote no batch ID into the entry of a skipped file's path, so the replacement does not apply to it.
 
-**Open.** No fix was tried.
+**Fix.** Without a batch ID, the versions with the same records decide whether it is removed. That costs a lookup of their history.
 
-**Test.** `test_a_rotated_log_is_replaced` in `tests/test_upgrade_registry.py`, an expected failure.
+**Test.** `test_a_rotated_log_is_replaced` in `tests/test_upgrade_registry.py`.

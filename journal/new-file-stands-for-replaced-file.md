@@ -1,0 +1,13 @@
+# `--replace` removed another file of its batch if the input had as many files (TC1)
+
+**Found by** the clients tester (a model).
+
+**Symptom.** Of a batch of two files, one was corrected and the other deleted from the spool. A third had arrived. `--replace` removed the deleted file's rows, with status 0.
+
+**Cause.** Only the numbers of files were compared.
+
+**Fix.** Once one file of the input has the path or the start of a file of the batch, only such files count.
+
+**Cost.** A mix of files at their own paths and corrected copies elsewhere is refused. If none is recognized, the numbers still decide.
+
+**Test.** `test_a_new_file_does_not_stand_for_a_deleted_file_of_the_batch` in `tests/test_ingest_replacement.py`.
