@@ -580,6 +580,7 @@ void find_repeated_versions(std::span<TrackedFile> files, const RegistryView& re
 std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const RegistryView& registry,
                                             const std::string& ingest_id, bool is_selection) {
   RegistryUpdate update(registry);
+  update.reserve_entries(6 * files.size());  // A reallocation would hold the entries twice.
   update.add_entries(list_retraction_entries(files, registry, ingest_id));
   update.add_entries(list_range_entries(files));
   update.add_entries(list_initial_version_entries(files, registry));

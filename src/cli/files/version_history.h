@@ -66,6 +66,7 @@ class RegistryUpdate {
  public:
   explicit RegistryUpdate(const RegistryView& registry) : registry_(registry) {}
 
+  void reserve_entries(size_t count) { entries_.reserve(count); }
   void add_stored_file(const TrackedFile& file, const std::string& ingest_id);
   // For a `file` whose records the ingest `ingest_id`, which is empty if unknown, has stored from another file.
   void add_skipped_file(const TrackedFile& file, const std::string& ingest_id);
