@@ -11,7 +11,7 @@ HEADER = "start_time,duration_ms,src_addr,dst_addr,src_port,dst_port,protocol,tc
 
 
 @pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer adds memory")
-@mark_open_bug("with 16 threads, the peak is about 520 MiB", is_strict=False)
+@mark_open_bug("with 16 threads, the peak is 500 to 550 MiB, by the length of the paths", is_strict=False)
 def test_the_commit_of_144000_files_stays_under_512_mib(start_cluster, tmp_path):
     cluster = start_cluster()
     for router in range(500):

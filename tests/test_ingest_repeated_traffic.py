@@ -1,5 +1,6 @@
 """Rows that repeat the traffic of other rows, also of an earlier ingest, need an option. Other rows need none."""
 
+import json
 import random
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -130,6 +131,33 @@ def test_repeated_connections_are_found_in_logs_that_exceed_the_sample(cluster, 
     ]
     for texts in (zeek_texts, google_texts):
         assert [try_ingest(cluster, dataset, text).returncode for text in texts[::step]] == [0, 2]
+
+
+@pytest.mark.parametrize("is_separate", [True, False])
+@pytest.mark.parametrize("name", ["google", "zeek"])
+def test_a_row_with_a_negative_sign_removes_its_connection(cluster, dataset, name, is_separate):
+    (text, size, _), (first_text, _, _) = REPORTS[name]
+    retraction = format_lines(json.loads(first_text) | {"sign": -1})
+    for content in [first_text, retraction, text] if is_separate else [first_text, retraction + text]:
+        ingest_text(cluster, dataset, content)
+    assert sum_column(cluster, dataset, "bytes") == size
+
+
+def test_a_stored_row_does_not_repeat_itself_after_an_added_duration(cluster, dataset, tmp_path):
+    path = tmp_path / "conn.log"
+    path.write_text(format_lines(ZEEK_ROW))
+    schema_path = cluster.write_schema({"start_time": "timestamp", "bytes": "u64"})
+    cluster.run_command("ingest", dataset, path, "--skip-stored", "--schema", schema_path)
+    cluster.run_command("dataset", "add-column", dataset, "duration_ms", "--type=u32", "--default=0")
+    path.write_text(format_lines(ZEEK_ROW, ZEEK_ROW | {"uid": "C2", "orig_ip_bytes": 5}))
+    cluster.run_command("ingest", dataset, path, "--skip-stored")
+    assert sum_column(cluster, dataset, "bytes") == 1005
+
+
+def test_the_samples_of_many_days_fit_a_small_leader(start_cluster):
+    cluster = start_cluster(2, options=["--coordinator-memory", "32MiB"])
+    rows = (ZEEK_ROW | {"uid": f"C{index}", "ts": START_SECONDS - 675 * index} for index in range(128_000))
+    ingest_text(cluster, "flows", format_lines(*rows))
 
 
 def format_nfdump_rows(*rows):

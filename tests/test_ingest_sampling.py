@@ -197,12 +197,15 @@ def test_a_synonym_of_the_rate_needs_an_option(preview_files, encode, name):
 
 @ENCODERS
 def test_a_collectors_file_with_only_multiples_of_its_rates_needs_an_option(preview_files, encode):
-    rows = [GOFLOW2_FLOW | {"packets": 2 * rate, "bytes": 90 * rate, "sampling_rate": rate} for rate in (100, 8, 1)]
+    rows = [
+        GOFLOW2_FLOW | {"packets": 2 * rate, "bytes": 90 * rate, "sampling_rate": rate} for rate in (100, 10_000, 1)
+    ]
     message = preview_files(encode(*rows), is_refused=True)
     assert APPLY in message and "--no-sampling-rate" in message
-    assert list_values(preview_files(encode(*rows), "--no-sampling-rate")) == [9000, 720, 90]
-    assert list_values(preview_files(encode(*rows), APPLY)) == [900_000, 5760, 90]
-    assert list_values(preview_files(encode(*rows, GOFLOW2_FLOW | {"bytes": 100}))) == [900_000, 5760, 90, 10_000]
+    assert list_values(preview_files(encode(*rows), "--no-sampling-rate")) == [9000, 900_000, 90]
+    assert list_values(preview_files(encode(*rows), APPLY)) == [900_000, 9 * 10**9, 90]
+    assert list_values(preview_files(encode(*rows, GOFLOW2_FLOW | {"bytes": 100}))) == [900_000, 9 * 10**9, 90, 10_000]
+    assert list_values(preview_files(encode(rows[0], rows[2]))) == [900_000, 90]
     assert list_values(preview_files(encode(omit_keys(GOFLOW2_FLOW, "packets") | {"bytes": 1500}))) == [150_000]
 
 

@@ -103,3 +103,14 @@ def test_a_truncated_text_file_is_refused(cut_bytes):
     document = preview_input("n\n1500\n2500\n3500\n"[:-cut_bytes])
     with raise_as_bug():
         assert "error" in document or [record["n"] for record in document["records"]] == [1500, 2500, 3500]
+
+
+@mark_open_bug("the index's buffer is flushed by its entry count, and a sample has 4 KiB")
+def test_the_traffic_samples_of_ten_datasets_fit_a_small_leader(start_cluster):
+    cluster = start_cluster(2, options=["--coordinator-memory", "32MiB"])
+    times = [ZEEK_ROW["ts"] - 675 * index for index in range(128 * 256)]
+    path = write_text(cluster, format_lines(*(ZEEK_ROW | {"uid": f"C{time}", "ts": time} for time in times)), ".log")
+    statuses = [try_command(cluster, "ingest", f"sensor_{index}", path).returncode for index in range(10)]
+    assert statuses[0] == 0
+    with raise_as_bug():
+        assert statuses == [0] * 10

@@ -65,7 +65,7 @@ std::string describe_repetition(const Row& row) {
   if (row.is_zeek_row()) {
     return "an earlier ingest stored a Zeek connection of this input with another duration, as the running counters of "
            "conn_long and open_conn have; omit those rows or undo their batch, or pass --store-type conn to store "
-           "every row";
+           "every row, which is right if the earlier records were deleted";
   }
   if (row.kind == kGoogle) {
     return "an earlier ingest stored a Google Cloud connection of this input as its other end reported it, so its "
@@ -94,12 +94,19 @@ TrafficComparison compare_traffic(const ConnectionRegistry& connections, Registr
 
   const std::vector<Row> stored_rows(std::from_range, samples | std::views::join | std::views::keys);
   std::set<Row> retracted_rows;
+  std::map<Row, Row> repeating_rows;  // By stored row.
   connections.visit_matches(stored_rows, [&](const Row& stored_row, const Row& row) {
-    if (!is_retraction && row.repeats_traffic(stored_row)) comparison.refusal = describe_repetition(row);
     // A retraction need not cancel all of an hour's events.
-    if (is_retraction && row.duration_bits == stored_row.duration_bits && row.kind != kSuricata)
+    const bool cancels_row = is_retraction && row.duration_bits == stored_row.duration_bits && row.kind != kSuricata;
+    if (cancels_row || row.is_retraction()) {
       retracted_rows.insert(stored_row);
+    } else if (!is_retraction && row.repeats_traffic(stored_row)) {
+      repeating_rows.emplace(stored_row, row);
+    }
   });
+  for (const auto& [stored_row, row] : repeating_rows) {
+    if (!retracted_rows.contains(stored_row)) comparison.refusal = describe_repetition(row);
+  }
 
   for (const auto& [key, sample, stored_sample, rows] :
        std::views::zip(comparison.keys, samples, stored_samples, connections.get_samples() | std::views::values)) {

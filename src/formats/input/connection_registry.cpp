@@ -11,11 +11,12 @@ namespace {
 using Row = ConnectionRegistry::Row;
 using enum ConnectionRegistry::RowKind;
 
-constexpr size_t kMaxSampledDayCount = 1024;  // Bounds the size of an ingest's commit.
+constexpr size_t kMaxSampledDayCount = 256;  // Their samples take up to 1 MiB of a commit.
 
 std::pair<uint64_t, uint32_t> get_key(const Row& row) { return {row.connection_hash, row.start_time_bits}; }
 
 void check_connection(std::span<const Row> rows) {
+  if (std::ranges::any_of(rows, &Row::is_retraction)) return;
   if (std::ranges::all_of(rows, [&](const Row& row) { return row.duration_bits == rows[0].duration_bits; })) return;
   check_input(rows[0].kind != kGoogle,
               "the Google Cloud log has a connection that two ends report, so its traffic would be stored twice; pass "
@@ -59,7 +60,7 @@ void ConnectionRegistry::add_rows(std::span<const DatedRow> rows) {
 
 void ConnectionRegistry::add_sample(const DatedRow& row) {
   std::set<Row>& sample = samples_[{row.day, row.row.is_zeek_row() ? kNamedZeek : row.row.kind}];
-  if (sample.size() < kSampleSize || row.row < *sample.rbegin()) sample.insert(row.row);
+  if (!row.row.is_retraction() && (sample.size() < kSampleSize || row.row < *sample.rbegin())) sample.insert(row.row);
   if (sample.size() > kSampleSize) sample.erase(std::prev(sample.end()));
   if (samples_.size() > kMaxSampledDayCount) samples_.erase(samples_.begin());
 }

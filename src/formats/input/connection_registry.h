@@ -20,6 +20,7 @@ namespace tercet {
 class ConnectionRegistry {
  public:
   static constexpr uint32_t kDurationMask = (1U << 30) - 1;
+  static constexpr uint32_t kRetractionBits = kDurationMask;  // The `duration_bits` of a row with a negative sign.
   static constexpr size_t kSampleSize = 128;
 
   // These values are stored; see cli/files/repeated_traffic.h.
@@ -37,6 +38,7 @@ class ConnectionRegistry {
     RowKind kind : 2 = RowKind::kUnnamedZeek;
 
     bool is_zeek_row() const { return kind <= RowKind::kNamedZeek; }
+    bool is_retraction() const { return duration_bits == kRetractionBits; }
     // For two rows of one connection.
     bool repeats_traffic(const Row& other) const {
       return duration_bits != other.duration_bits && (kind != RowKind::kNamedZeek || other.kind != kind);

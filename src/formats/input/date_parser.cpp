@@ -116,6 +116,8 @@ std::optional<ParsedTime> DateParser::parse_time(std::string_view text) {
       match = match_date(text, order = kMonthFirst);
     if (!match) return std::nullopt;
     const auto& [format, date, size] = *match;
+    const std::optional<int> year = format->has_year ? date.tm_year + kBaseYear : options_.year;
+    if (!year) throw_error(ErrorCode::kInvalidInput, "the date has no year; pass --year YYYY");
     if (format->order && !format->is_conventional && !order) {
       check_input(!std::string_view(format->pattern).contains('.'),
                   "a date with points has its day first, unless you pass --date-order mdy");
@@ -123,8 +125,6 @@ std::optional<ParsedTime> DateParser::parse_time(std::string_view text) {
       check_input(!other_match || other_match->date.tm_mon == date.tm_mon,
                   "the order of day and month is ambiguous; pass --date-order dmy|mdy");
     }
-    const std::optional<int> year = format->has_year ? date.tm_year + kBaseYear : options_.year;
-    if (!year) throw_error(ErrorCode::kInvalidInput, "the date has no year; pass --year YYYY");
     const std::chrono::year_month_day day = std::chrono::year(*year) / (date.tm_mon + 1) / date.tm_mday;
     if (!day.ok()) return std::nullopt;
     last_date_text_ = text.substr(0, size);

@@ -18,6 +18,7 @@ using enum TypeKind;
 using FlowRecord = std::array<Word, kFlowWordCount>;
 
 constexpr Word kTcpProtocol = 6;
+constexpr double kMinScaledRowOdds = 1e6;
 constexpr std::string_view kOutCounterType = "out";  // For --store-type and --skip-type.
 
 // Argus's names; "man" is its management record.
@@ -52,7 +53,7 @@ struct RowStatistics {
   bool has_reverse_bytes = false;    // In some record.
   bool lacks_reverse_bytes = false;  // In some record.
   size_t open_connection_count = 0;  // The records that can be from Zeek's conn_long.
-  bool has_scaled_row = false;       // A sampled record resembles one whose rate is already applied.
+  double scaled_row_odds = 1;        // Against sampled records having multiples of their rates by chance.
   bool has_unscaled_row = false;     // A counter is no multiple of its record's rate.
   // By exporter_id: true if a TCP flow with payload has equal `in` and `out` counters, and false if any flow's differ.
   std::map<Word, bool> repeats_counters;
@@ -66,7 +67,7 @@ struct RowStatistics {
     has_reverse_bytes |= other.has_reverse_bytes;
     lacks_reverse_bytes |= other.lacks_reverse_bytes;
     open_connection_count += other.open_connection_count;
-    has_scaled_row |= other.has_scaled_row;
+    scaled_row_odds *= other.scaled_row_odds;
     has_unscaled_row |= other.has_unscaled_row;
     for (const auto& [exporter_id, is_repeated] : other.repeats_counters) add_out_counters(exporter_id, is_repeated);
   }
@@ -161,9 +162,9 @@ class FlowMapper final : public RecordMapper {
                 "every row of this Zeek log is a connection that was open after 10 minutes, as in conn_long, whose "
                 "running counters the conn log repeats; pass --store-type conn if it is the conn log, or else put "
                 "conn_long in the file's name and pass --skip-type conn_long");
-    check_input(
-        !statistics_.has_scaled_row || statistics_.has_unscaled_row || options_.applies_sampling_rate.has_value(),
-        "every counter is a multiple of its row's sampling rate: {}", binding_.sampling.get_refusal());
+    check_input(statistics_.scaled_row_odds < kMinScaledRowOdds || statistics_.has_unscaled_row ||
+                    options_.applies_sampling_rate.has_value(),
+                "every counter is a multiple of its row's sampling rate: {}", binding_.sampling.get_refusal());
     check_input(!std::ranges::contains(statistics_.repeats_counters | std::views::values, true),
                 "every flow of an exporter has out counters that equal its in counters, so they can repeat its "
                 "traffic; pass --skip-type {0} to omit the out counters of each such flow, or --store-type {0} if they "
@@ -192,12 +193,14 @@ class FlowMapper final : public RecordMapper {
   }
 
  private:
-  // Tercet's output has multiples of the rate. So has a collector's row by chance, but hardly in its packets too.
+  // Tercet's output has multiples of the rate. A collector's packet count is one with a probability of 1 / rate at
+  // most.
   void compare_with_rate(FlowRowReader& reader, const FlowRecord& record, SamplingRate rate,
                          RowStatistics& statistics) const {
     const Word packet_count = reader.read_total(fields_.packets);
     statistics.has_unscaled_row = record[kByteCount] % rate.population != 0 || packet_count % rate.population != 0;
-    statistics.has_scaled_row |= packet_count > 0 || (binding_.has_output_fields && record[kByteCount] > 0);
+    if (packet_count > 0) statistics.scaled_row_odds *= static_cast<double>(rate.population);
+    if (binding_.has_output_fields && record[kByteCount] > 0) statistics.scaled_row_odds *= kMinScaledRowOdds;
   }
 
   // Some exporters report a flow's traffic as it enters and as it leaves, where others report its two directions.
@@ -295,9 +298,15 @@ class FlowMapper final : public RecordMapper {
     }
     const ConnectionRegistry::Row row{
         .connection_hash = hash_endpoints(1, record),
-        .duration_bits = static_cast<uint32_t>(hash_bytes(view_bytes(reporter))) & ConnectionRegistry::kDurationMask,
+        .duration_bits = static_cast<uint32_t>(has_negative_sign(reader) ? ConnectionRegistry::kRetractionBits
+                                                                         : hash_bytes(view_bytes(reporter))) &
+                         ConnectionRegistry::kDurationMask,
         .kind = ConnectionRegistry::RowKind::kGoogle};
     rows.push_back({row, get_start_hour(record) / 24});
+  }
+
+  bool has_negative_sign(FlowRowReader& reader) const {
+    return binding_.sign_field && parse_sign(reader.read_field(*binding_.sign_field), options_) == 0;
   }
 
   static uint32_t get_start_hour(const FlowRecord& record) {
@@ -326,13 +335,18 @@ class FlowMapper final : public RecordMapper {
     const std::string_view id = reader.read_field(*connection_field_);
     // Rows with a sign can retract a connection and correct its duration.
     const bool has_sign = binding_.sign_field && !reader.read_field(*binding_.sign_field).empty();
-    if (has_sign || FlowRowReader::is_unset(id) || (!type.empty() && type != format_.flow_row_type)) return;
+    const bool is_retraction = has_negative_sign(reader);
+    if ((has_sign && !is_retraction) || FlowRowReader::is_unset(id) || (!type.empty() && type != format_.flow_row_type))
+      return;
     // The counters differ too, if the schema has no duration.
     const Word duration = fields_.duration.empty() ? record[kByteCount] + record[kPacketCount] : record[kDuration];
+    // An added column can change what is compared, and rows of different measures must not match.
+    const Word measure_index = fields_.duration.empty() ? 1 + fields_.bytes.empty() + 2 * fields_.packets.empty() : 0;
     const ConnectionRegistry::Row row{
-        .connection_hash = hash_endpoints(hash_bytes(view_bytes(id)), record),
+        .connection_hash = hash_endpoints(hash_bytes(view_bytes(id)) + measure_index, record),
         .start_time_bits = static_cast<uint32_t>(record[kStartTime]),
-        .duration_bits = static_cast<uint32_t>(duration) & ConnectionRegistry::kDurationMask,
+        .duration_bits = static_cast<uint32_t>(is_retraction ? ConnectionRegistry::kRetractionBits : duration) &
+                         ConnectionRegistry::kDurationMask,
         .kind = type.empty() ? ConnectionRegistry::RowKind::kUnnamedZeek : ConnectionRegistry::RowKind::kNamedZeek};
     rows.push_back({row, get_start_hour(record) / 24});
   }

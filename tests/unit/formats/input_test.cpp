@@ -38,7 +38,7 @@ TEST_F(InputTest, TimeSpellingsGiveTheSameInstant) {
   EXPECT_THAT(read_error("time\n1706976300\n"), HasSubstr("Unix seconds"));
   EXPECT_THAT(read_error("time\n02/03.16:05:00\n"), HasSubstr("--year"));
   options.values = {.time_unit = TimeUnit::kSeconds, .date_order = DateOrder::kDayFirst, .year = 2024};
-  EXPECT_EQ(read_text("time\n03/02/2024 16:05\n1706976300\n02/03.16:05:00\n"),
+  EXPECT_EQ(read_text("time\n03/02/2024 16:05\n1706976300\n03/02.16:05:00\n"),
             Records(3, "2024-02-03T16:05:00.000Z|+"));
 }
 
