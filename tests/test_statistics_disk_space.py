@@ -4,9 +4,9 @@ import re
 
 import pytest
 from support.cluster import wait_until
-from support.commands import read_log, try_job, try_jobs
+from support.commands import read_log, try_job, try_jobs, write_text
 from support.daily_log import DailyLog
-from support.disks import mount_small_disks
+from support.disks import get_mounted_directory, mount_small_disks
 from support.failpoint_gate import FailpointGate
 from test_retry_charges import hold_next_round
 
@@ -157,12 +157,45 @@ def test_the_summaries_of_concurrent_batches_fit_the_disks(start_cluster):
     assert "No space left" not in read_log(cluster)
 
 
+@pytest.mark.parametrize("priority", [0, 10])
+def test_an_incremental_job_does_not_wait_for_the_end_of_another_batch(start_cluster, priority):
+    cluster = start_with_records(start_cluster, "64MiB")
+    DailyLog(cluster, "other").ingest_days([0, 1], 40_000)
+    job = {"kind": "distinct", "dataset": "t", "key": ["flow"], "rounds": 1, "incremental": True}
+    jobs = [job | {"name": f"job{index}", "where": f"bytes != {41 + index}"} for index in range(300)]
+    cluster.run_command("run", cluster.write_json({"jobs": jobs}), "--run-id", "long", "--no-wait")
+    wait_until(lambda: read_log(cluster).count("round_closed") > 3, "the batch runs")
+    assert try_job(cluster, job | {"dataset": "other", "priority": priority})["error"] is None
+    assert not cluster.run_json("batch", "show", "long")["is_finished"]
+
+
+def test_an_incremental_job_does_not_wait_for_a_stalled_batch(start_cluster):
+    cluster = start_with_records(start_cluster, "64MiB")
+    DailyLog(cluster, "other").ingest_days([0, 1], 40_000)
+    cluster.wait_until_healthy()
+    job = {"name": "job", "kind": "distinct", "key": ["flow"], "rounds": 1, "incremental": True}
+    # The stalled job needs a stored table that has lost every copy.
+    cluster.run_command("table", "put", "sites", write_text(cluster, "prefix,label\n0.0.0.0/1,low\n"))
+    cluster.run_command("cluster", "wait")
+    for worker_id in cluster.list_process_ids("worker"):
+        paths = (get_mounted_directory(cluster, worker_id) / "segments").iterdir()
+        min(paths, key=lambda path: path.stat().st_size).unlink()
+    stalled_job = job | {"dataset": "t", "where": "sites(host) != 'none'"}
+    manifest_path = cluster.write_json({"jobs": [stalled_job], "stall_timeout_seconds": 600})
+    cluster.run_command("run", manifest_path, "--run-id", "stalled", "--no-wait")
+    wait_until(lambda: cluster.run_json("batch", "show", "stalled")["jobs"][0]["stall_reason"], "the job stalls")
+    assert try_job(cluster, job | {"dataset": "other", "deadline_seconds": 30})["error"] is None
+
+
 def test_a_batch_gets_the_space_of_the_previous_batchs_shuffle(start_cluster):
     cluster = start_with_records(start_cluster, "64MiB")
     job = {"kind": "heavy_hitters", "dataset": "t", "key": ["flow", "time", "host"], "phi": 0.01, "rounds": 1}
     cluster.run_command("dataset", "compact", "t")
     manifest_path = cluster.write_json({"jobs": [job | {"name": "job"}]})
-    wait_until(lambda: cluster.run_json("plan", manifest_path, expected_status=None)["jobs"][0]["error"] is None, "the job fits")
+    wait_until(
+        lambda: cluster.run_json("plan", manifest_path, expected_status=None)["jobs"][0]["error"] is None,
+        "the job fits",
+    )
     # The workers report their free space while the shuffle's files exist.
     cluster.set_failpoint("task.round.before_report", "sleep 1000")
     for _ in range(3):

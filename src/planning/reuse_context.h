@@ -20,6 +20,14 @@ struct SummaryHost {
   bool accepts_summaries = false;
 };
 
+// Keeps its position in the queue, and then its space, until it is destroyed.
+class RoundSpaceRequest {
+ public:
+  virtual ~RoundSpaceRequest() = default;
+  // The result is not deterministic, so it may decide only when the round starts.
+  virtual bool try_acquire_space() = 0;
+};
+
 class ReuseContext {
  public:
   virtual ~ReuseContext() = default;
@@ -40,12 +48,10 @@ class ReuseContext {
   // batch started.
   virtual uint64_t get_written_bytes() const = 0;
   virtual void add_written_bytes(uint64_t size) = 0;
-  // Books `size` bytes of a round's input until the result is destroyed. The booked rounds of all plans stay within
-  // `max_size`, except for a single one and for small ones. The result is null if the round must wait, which only
-  // decides its timing.
-  virtual std::shared_ptr<const void> try_book_round(double size, double max_size) = 0;
-  // Waits for try_book_round, or returns null once the plan's jobs have ended. The plan must hold no other booking.
-  virtual std::shared_ptr<const void> book_round(double size, double max_size) = 0;
+  // Requests `size` bytes for a round's input, of `max_size` for the rounds of all plans.
+  virtual std::unique_ptr<RoundSpaceRequest> request_round_space(double size, double max_size) = 0;
+  // Returns once `request` is granted, or the plan's jobs have ended. The plan must have no open round.
+  virtual void wait_for_space(RoundSpaceRequest& request) = 0;
   // Idempotent. Fills in the dataset's name and the times.
   virtual void update_summaries(SummaryUpdate update) = 0;
 };

@@ -83,11 +83,13 @@ PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table
       sort_reuse_ = std::move(entry.mapped());
   }
   if (first_job.is_incremental) {
+    space_owner_->batch_id = submission_.id;
+    space_owner_->priority = first_job.priority;
     const auto wait_while_active = [this](const std::function<bool()>& is_done) {
       wait_until([&] { return have_all_jobs_ended() || is_done(); });
     };
     reuse_context_ = std::make_unique<PlanReuseContext>(
-        services.summaries, submission_.id, submission_.instance_id + id_, manifest, first_job.dataset, snapshot,
+        services.summaries, space_owner_, submission_.instance_id + id_, manifest, first_job.dataset, snapshot,
         initial_summary_bytes, std::bind_front(&PlanRun::record_decision, this), wait_while_active);
   }
   bool is_interactive = dataset_.stored_bytes <= kMaxInteractiveBytesPerWorker * cluster_.worker_count;
@@ -222,6 +224,7 @@ void PlanRun::check_stages() {
       job->lifecycle.end_with_error(failure->is_abort ? OutcomeKind::kAborted : OutcomeKind::kFailed, failure->message);
     }
   }
+  space_owner_->is_stalled = is_stalled;
   stall_time_ = is_stalled ? std::optional(stall_time_.value_or(Clock::now())) : std::nullopt;
   // A stage that goes on for other jobs must not wait for the export of a job that has an outcome.
   for (auto& [id, outputs] : part_stages_) {

@@ -3,6 +3,7 @@
 #include "coordinator/jobs/job_table.h"
 #include "coordinator/jobs/leader_services.h"
 #include "coordinator/jobs/round_ledger.h"
+#include "coordinator/summaries/round_space_queue.h"
 #include "planning/reuse_context.h"
 
 namespace tercet {
@@ -100,6 +101,7 @@ class PlanRun final : public PlanContext {
   Scheduler& scheduler_;
   RoundLedger ledger_;
   DiskSpaceHandler disk_space_handler_;
+  const std::shared_ptr<RoundSpaceOwner> space_owner_ = std::make_shared<RoundSpaceOwner>();
   std::unique_ptr<ReuseContext> reuse_context_;  // Set while a plan of incremental jobs runs.
   std::map<JobIndex, WordBounds> time_bounds_;
   std::optional<SortReuse> sort_reuse_;  // Of the first job. The others have the same extent.

@@ -60,8 +60,8 @@ void RetryPolicy::set_failure(const StageFailure& failure) {
 
 void RetryPolicy::abort_if_timed_out(TimePoint start_time, const std::string& cause, TimePoint now) {
   if (convert_to_seconds(now - start_time) <= stall_timeout_seconds_) return;
-  set_failure({.is_abort = true,
-               .message = format_text("{}={}: {}", kStallMessagePrefix, stall_timeout_seconds_, cause)});
+  set_failure(
+      {.is_abort = true, .message = format_text("{}={}: {}", kStallMessagePrefix, stall_timeout_seconds_, cause)});
 }
 
 }  // namespace tercet

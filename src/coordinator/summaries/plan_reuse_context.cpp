@@ -4,12 +4,12 @@
 
 namespace tercet {
 
-PlanReuseContext::PlanReuseContext(SummaryIndex& index, std::string batch_id, const std::string& plan_id,
-                                   const Manifest& manifest, std::string dataset,
+PlanReuseContext::PlanReuseContext(SummaryIndex& index, std::shared_ptr<const RoundSpaceOwner> owner,
+                                   const std::string& plan_id, const Manifest& manifest, std::string dataset,
                                    std::shared_ptr<const DatasetSnapshot> snapshot, uint64_t initial_written_bytes,
                                    DecisionRecorder record_decision, Waiter wait_until)
     : index_(index),
-      batch_id_(std::move(batch_id)),
+      owner_(std::move(owner)),
       writer_id_(hash_bytes(view_bytes(plan_id), mix_bits(snapshot->history.dataset_id) + snapshot->sequence +
                                                      snapshot->history.find_term_hash(snapshot->sequence))),
       writer_hold_(index.hold_writer(writer_id_)),
@@ -43,16 +43,10 @@ std::vector<std::shared_ptr<const SummarySet>> PlanReuseContext::list_summary_se
   return sets;
 }
 
-std::shared_ptr<const void> PlanReuseContext::book_round(double size, double max_size) {
-  std::shared_ptr<const void> booking;
-  wait_until_([&] { return (booking = try_book_round(size, max_size)) != nullptr; });
-  return booking;
-}
-
 void PlanReuseContext::update_summaries(SummaryUpdate update) {
   for (SummarySet& set : update.added_sets) {
     set.dataset = dataset_;
-    set.batch_id = batch_id_;
+    set.batch_id = owner_->batch_id;
   }
   index_.apply_update(std::move(update));
 }

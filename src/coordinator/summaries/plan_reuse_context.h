@@ -13,9 +13,9 @@ class PlanReuseContext final : public ReuseContext {
   using Waiter = std::function<void(const std::function<bool()>&)>;
 
   // `index` and `manifest` outlive this object. `initial_written_bytes` are those of `index` at the batch's start.
-  PlanReuseContext(SummaryIndex& index, std::string batch_id, const std::string& plan_id, const Manifest& manifest,
-                   std::string dataset, std::shared_ptr<const DatasetSnapshot> snapshot, uint64_t initial_written_bytes,
-                   DecisionRecorder record_decision, Waiter wait_until);
+  PlanReuseContext(SummaryIndex& index, std::shared_ptr<const RoundSpaceOwner> owner, const std::string& plan_id,
+                   const Manifest& manifest, std::string dataset, std::shared_ptr<const DatasetSnapshot> snapshot,
+                   uint64_t initial_written_bytes, DecisionRecorder record_decision, Waiter wait_until);
 
   const DatasetSnapshot& get_snapshot() const override { return *snapshot_; }
   uint64_t get_writer_id() const override { return writer_id_; }
@@ -25,15 +25,17 @@ class PlanReuseContext final : public ReuseContext {
   std::map<WorkerId, SummaryHost> list_summary_hosts() const override { return index_.list_hosts(); }
   uint64_t get_written_bytes() const override { return index_.get_written_bytes() - initial_written_bytes_; }
   void add_written_bytes(uint64_t size) override { index_.add_written_bytes(size); }
-  std::shared_ptr<const void> try_book_round(double size, double max_size) override {
-    return index_.try_book_round(size, max_size);
+  std::unique_ptr<RoundSpaceRequest> request_round_space(double size, double max_size) override {
+    return index_.get_round_queue().add_request(owner_, size, max_size);
   }
-  std::shared_ptr<const void> book_round(double size, double max_size) override;
+  void wait_for_space(RoundSpaceRequest& request) override {
+    wait_until_([&] { return request.try_acquire_space(); });
+  }
   void update_summaries(SummaryUpdate update) override;
 
  private:
   SummaryIndex& index_;
-  const std::string batch_id_;
+  const std::shared_ptr<const RoundSpaceOwner> owner_;
   const uint64_t writer_id_;
   const std::shared_ptr<const void> writer_hold_;
   const Manifest& manifest_;

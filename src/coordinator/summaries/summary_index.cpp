@@ -98,20 +98,6 @@ std::shared_ptr<const void> SummaryIndex::hold_writer(uint64_t writer_id) {
   return hold;
 }
 
-std::shared_ptr<const void> SummaryIndex::try_book_round(double size, double max_size) {
-  constexpr double kMaxSmallRoundShare = 0.01;  // Small rounds do not wait for large ones.
-  const std::scoped_lock lock(mutex_);
-  std::erase_if(round_sizes_, [](const auto& entry) { return entry.expired(); });
-  double booked_size = 0;
-  for (const auto& entry : round_sizes_) {
-    if (const auto other_size = entry.lock()) booked_size += *other_size;
-  }
-  if (booked_size > 0 && size > kMaxSmallRoundShare * max_size && booked_size + size > max_size) return nullptr;
-  auto booking = std::make_shared<const double>(size);
-  round_sizes_.push_back(booking);
-  return booking;
-}
-
 std::vector<SummaryIndex::SetPointer> SummaryIndex::list_sets() const {
   const std::scoped_lock lock(mutex_);
   return {std::from_range, sets_ | std::views::values};

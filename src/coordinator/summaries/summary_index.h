@@ -5,6 +5,7 @@
 #include <set>
 
 #include "coordinator/membership.h"
+#include "coordinator/summaries/round_space_queue.h"
 #include "planning/reuse_context.h"
 #include "protocol/summary_protocol.h"
 
@@ -24,8 +25,8 @@ class SummaryIndex {
 
   // Keeps all files of `writer_id` while the result exists.
   std::shared_ptr<const void> hold_writer(uint64_t writer_id);
+  RoundSpaceQueue& get_round_queue() { return round_queue_; }
   // See ReuseContext. The sum starts with this leader.
-  std::shared_ptr<const void> try_book_round(double size, double max_size);
   uint64_t get_written_bytes() const { return written_bytes_; }
   void add_written_bytes(uint64_t size) { written_bytes_ += size; }
   std::vector<SetPointer> list_sets() const;
@@ -55,7 +56,7 @@ class SummaryIndex {
   mutable std::mutex mutex_;
   std::map<SummaryId, SetPointer> sets_;
   std::map<uint64_t, std::weak_ptr<const void>> writer_holds_;
-  std::vector<std::weak_ptr<const double>> round_sizes_;
+  RoundSpaceQueue round_queue_;
   std::atomic<uint64_t> written_bytes_ = 0;
 };
 

@@ -57,7 +57,7 @@ class BatchRunner {
     // Only for incremental jobs. The steps are as before their division into slices.
     std::vector<Step> steps;
     std::unique_ptr<SummaryRound> summaries;
-    std::shared_ptr<const void> booking;
+    std::unique_ptr<RoundSpaceRequest> space;
   };
 
   void run_steps(std::vector<Step> steps, bool is_repetition) {
@@ -136,7 +136,7 @@ class BatchRunner {
            (!open_rounds_.empty() && sum_open_round_bytes() + round.expected_bytes > max_bytes))
       finish_oldest_round();
     if (summaries_) {
-      round.booking = book_round(round.expected_bytes, max_bytes);
+      round.space = acquire_round_space(round.expected_bytes, max_bytes);
       if (summaries_->try_stop_keeping(estimate_summary_bytes(steps))) {
         round = {};
         return start_round(whole_steps, is_repetition);
@@ -158,13 +158,12 @@ class BatchRunner {
   }
 
   // The planner cannot estimate sliced steps, so the plan's scratch reservation does not cover them.
-  std::shared_ptr<const void> book_round(double size, double max_size) {
+  std::unique_ptr<RoundSpaceRequest> acquire_round_space(double size, double max_size) {
     ReuseContext& reuse = context_.get_reuse_context();
-    while (!open_rounds_.empty()) {
-      if (auto booking = reuse.try_book_round(size, max_size)) return booking;
-      finish_oldest_round();
-    }
-    return reuse.book_round(size, max_size);
+    auto request = reuse.request_round_space(size, max_size);
+    while (!request->try_acquire_space() && !open_rounds_.empty()) finish_oldest_round();
+    reuse.wait_for_space(*request);
+    return request;
   }
 
   void finish_oldest_round() {

@@ -19,6 +19,12 @@ double get_max_scratch_bytes(const DatasetProfile& dataset, const ClusterProfile
   return get_free_disk_bytes(cluster);
 }
 
+// `plan` does not know whether a running cluster will store the output. A hypothetical one exports it.
+DiskBudget create_worst_case_budget(const DatasetProfile& dataset, ClusterProfile cluster) {
+  cluster.stores_output |= cluster.total_free_disk_bytes != ClusterProfile().total_free_disk_bytes;
+  return {cluster, get_max_scratch_bytes(dataset, cluster)};
+}
+
 double estimate_shuffle_bytes(const SortSizing& sizing) {
   const SortShape shape = sizing.estimate_shape();
   return static_cast<double>(shape.row_count) * shape.max_row_bytes;
@@ -27,7 +33,10 @@ double estimate_shuffle_bytes(const SortSizing& sizing) {
 class SortPlanner {
  public:
   SortPlanner(const DatasetProfile& dataset, const ClusterProfile& cluster)
-      : dataset_(dataset), cluster_(cluster), disk_(cluster, get_max_scratch_bytes(dataset, cluster)), unencoded_disk_(disk_) {}
+      : dataset_(dataset),
+        cluster_(cluster),
+        disk_(cluster, get_max_scratch_bytes(dataset, cluster)),
+        unencoded_disk_(create_worst_case_budget(dataset, cluster)) {}
 
   // Accepts the job unless the estimate has a refusal.
   JobEstimate add_job(const JobSpec& job) {
@@ -49,7 +58,8 @@ class SortPlanner {
     if (!refusal_reason.empty()) return estimate;
     if (!sort.has_filter) estimate.retained_bytes = estimate_retained_bytes(shuffle_bytes, cluster_);
     total_shuffle_bytes_ += shuffle_bytes;
-    const double unencoded_bytes = static_cast<double>(dataset_.record_count) * (sort.spec.get_word_count() + 1) * sizeof(Word);
+    const double unencoded_bytes =
+        static_cast<double>(dataset_.record_count) * (sort.spec.get_word_count() + 1) * sizeof(Word);
     may_need_probes_ |= !unencoded_disk_.reserve_bytes(std::max(shuffle_bytes, unencoded_bytes), sort.layout.has_rank);
     add_to_family(std::move(sort), std::move(sizing), job.is_incremental);
     accepted_jobs_.push_back(job.index);
