@@ -28,6 +28,7 @@ OTHER_JOBS = {
     "sizes": {"kind": "percentiles", "column": "bytes", "percentiles": [0, 50, 99, 100]},
     "by-host": {"kind": "sort", "key": ["host"], "net": True, "on_unmatched": "keep", "partition_by": ["time/1d"]},
 }
+STRICT_SORT = {"kind": "sort", "key": ["host", "flow"], "net": True, "partition_by": ["time/1d"]}
 TOTALS_JOB = {"kind": "totals", "group_by": ["port"], "sum": ["bytes"], "order_by": "sum_bytes", "limit": 5}
 
 
@@ -100,6 +101,12 @@ class Nights:
             sums[port] = sums.get(port, 0) + sign * size
         return sorted(sums.items(), key=lambda item: (-item[1], item[0]))[: TOTALS_JOB["limit"]]
 
+    def run_strict_sort(self):
+        """The oracle requires a failure exactly if the window has an unmatched retraction."""
+        jobs = complete_jobs({"strict": STRICT_SORT}, "log", format_window(self.days.start, self.days.stop))
+        self.log.update_oracle()
+        self.cluster.run_checked_batch(jobs, output_directory=self.output_directory)
+
     def run_batch(self, event=None):
         """Return the checked report of a batch in which `event` happens after the choice of summaries."""
         jobs, expected_totals = self.build_jobs(), self.compute_totals()
@@ -143,6 +150,8 @@ def test_each_night_equals_one_without_summaries(start_cluster, seed):
         report = nights.run_batch(event)
         for name, counts in get_reuse_counts(report).items():
             reuse_counts[name] += counts
+
+        nights.run_strict_sort()
 
         # On most nights, a filter that selects everything hides the summaries, so that they grow old.
         jobs = nights.build_jobs()

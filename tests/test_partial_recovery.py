@@ -8,7 +8,7 @@ from test_retry_charges import hold_next_round
 
 from bench.oracle import FLOW_SCHEMA
 
-SORT = {"name": "sorted", "kind": "sort", "dataset": "flows", "key": ["bytes"], "rounds": 6}
+SORT = {"name": "sorted", "kind": "sort", "dataset": "flows", "key": ["bytes"]}
 SEGMENT_COUNT = 15
 SEGMENT_ROW_COUNT = 20_000
 

@@ -2,17 +2,23 @@
 
 import os
 import random
+import shutil
+import signal
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
-from support.cluster import get_comparable_results
+from support.cluster import get_comparable_results, read_process_state
+from support.daily_log import DAY_MS, get_reuse_counts
 from support.data import generate_flows, generate_links, load_nightly_jobs
 
 from bench import many_records
 from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
 
 CAP_BYTES = 32 << 20
+# With this variable, the nights run every job of the batch on that many workers, and on more records.
+FULL_WORKER_COUNT = int(os.environ.get("TERCET_SCALE_WORKER_COUNT", "0"))
 
 
 def test_many_small_workers_survive_simultaneous_faults(start_cluster):
@@ -36,6 +42,56 @@ def test_many_small_workers_survive_simultaneous_faults(start_cluster):
     report = cluster.finish_batch(process)
     cluster.oracle.check_batch(jobs, report, output_directory)
     assert get_comparable_results(report) == expected
+
+
+def run_with_kill_and_pause(cluster, jobs):
+    """Return the checked report of a batch in which a worker crashes in a round, and another pauses in a scan."""
+    cluster.wait_until_healthy()
+    pids = [worker["pid"] for worker in cluster.list_processes("worker")]
+    failpoints = [
+        cluster.set_failpoint("task.round.before_report", "once crash"),
+        cluster.set_failpoint("task.scan.before_start", "once pause"),
+    ]
+    directory = cluster.create_path()
+    try:
+        report = cluster.finish_batch(cluster.start_batch(jobs, directory))
+    finally:
+        for pid in pids:
+            if read_process_state(pid) == "T":
+                os.kill(pid, signal.SIGCONT)
+    assert not any(path.exists() for path in failpoints)
+    cluster.oracle.check_batch(jobs, report, directory)
+    shutil.rmtree(directory)
+    cluster.run_command("cluster", "up")
+    print(f"elapsed_seconds={report['elapsed_seconds']}", flush=True)
+    return report
+
+
+def test_a_plain_night_and_three_incremental_ones_with_corrections(start_cluster):
+    cluster = start_cluster(FULL_WORKER_COUNT or 8, "32MiB")
+    day_record_count = 500_000 if FULL_WORKER_COUNT else 50_000
+    jobs = load_nightly_jobs()[:: 1 if FULL_WORKER_COUNT else 21]
+    cluster.ingest_table("links", generate_links(day_record_count // 5), EDGE_SCHEMA)
+    for night in range(3):
+        flows = generate_flows(day_record_count, seed=night)
+        times = pc.add(flows["start_time"], pa.scalar(night * DAY_MS, "duration[ms]"))
+        cluster.ingest_table("flows", flows.set_column(0, "start_time", times), FLOW_SCHEMA)
+        if night == 0:
+            run_with_kill_and_pause(cluster, jobs)
+        else:
+            # Some of the first day's flows, which have no retraction, get another size.
+            first_flows = generate_flows(day_record_count, seed=0)
+            retracted_times = first_flows.filter(pc.field("sign") < 0)["start_time"]
+            wrong_flows = first_flows.filter(~pc.field("start_time").isin(retracted_times))[night::100]
+            sizes = pc.add(wrong_flows["bytes"], pa.scalar(1, wrong_flows["bytes"].type))
+            corrected_flows = wrong_flows.set_column(wrong_flows.column_names.index("bytes"), "bytes", sizes)
+            cluster.ingest_table("flows", wrong_flows, FLOW_SCHEMA, "--retract")
+            cluster.ingest_table("flows", corrected_flows, FLOW_SCHEMA)
+        report = run_with_kill_and_pause(cluster, [job | {"incremental": True} for job in jobs])
+        reusing_count = sum(counts[0] > 0 for counts in get_reuse_counts(report).values())
+        print(f"night={night} reusing_job_count={reusing_count}", flush=True)
+        assert (reusing_count > len(jobs) / 3) == (night > 0)
+    cluster.check_peak_memory(CAP_BYTES)
 
 
 @pytest.mark.parametrize("options", [[], ["--tls"]], ids=["plaintext", "tls"])
