@@ -1,13 +1,11 @@
 #include "coordinator/upgrade_service.h"
 
-#include <spdlog/spdlog.h>
-
 #include <boost/algorithm/string/join.hpp>
-#include <thread>
 
 #include "base/parallel.h"
 #include "base/program_version.h"
 #include "metadata/process_probe.h"
+#include "metadata/upgrade_check.h"
 #include "rpc/audit_log.h"
 #include "rpc/client.h"
 
@@ -15,7 +13,6 @@ namespace tercet {
 namespace {
 
 constexpr Duration kProbeTimeout = 5s;
-constexpr Duration kRetryInterval = 500ms;
 constexpr size_t kMaxProbeThreadCount = 16;
 constexpr size_t kMaxListedProcessCount = 10;
 
@@ -89,28 +86,11 @@ bool finalize_upgrade(const ProcessConfig& config, const Membership& membership,
   return is_changed;
 }
 
-// An empty etcd may also have been lost during an upgrade. The leader then does not serve, and recovery adds a term.
-bool is_new_cluster_unfinalized(CatalogService& catalog) {
-  const Lock lock = catalog.acquire_lock();
-  return catalog.get_catalog().terms.size() == 1 &&
-         catalog.get_catalog().feature_version < kProgramVersion.feature_version;
-}
-
-void finalize_new_cluster(const ProcessConfig& config, const Membership& membership, CatalogService& catalog) {
-  for (; is_new_cluster_unfinalized(catalog); std::this_thread::sleep_for(kRetryInterval)) {
-    try {
-      catalog.lock_for_serving();
-      if (is_new_cluster_unfinalized(catalog)) finalize_upgrade(config, membership, catalog, [] {});
-    } catch (const Error& error) {
-      spdlog::debug("cluster_not_finalized error={:?}", std::string_view(error.what()));
-    }
-  }
-}
-
 }  // namespace
 
 void start_upgrade_service(const ProcessConfig& config, const Membership& membership, CatalogService& catalog,
                            HttpServer& server, const std::function<void()>& wait_for_migrations) {
+  publish_cluster_feature_version();
   server.add_json_route("POST", "/v1/finalize", [&, wait_for_migrations](const HttpRequest& request, const Json&) {
     const bool is_changed = finalize_upgrade(config, membership, catalog, wait_for_migrations);
     log_audit_event(request.caller.token_name, "cluster.finalize", std::string(kProgramVersion.release));
@@ -118,8 +98,6 @@ void start_upgrade_service(const ProcessConfig& config, const Membership& member
                 {"feature_version", kProgramVersion.feature_version},
                 {"is_changed", is_changed}};
   });
-  if (is_new_cluster_unfinalized(catalog))
-    std::thread([&] { finalize_new_cluster(config, membership, catalog); }).detach();
 }
 
 }  // namespace tercet

@@ -5,8 +5,11 @@
 
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "cli/files/repeated_traffic.h"
+#include "cli/files/replacement.h"
 #include "cli/files/retractions.h"
 #include "cli/files/stored_devices.h"
+#include "cli/files/table_sources.h"
 #include "cli/files/version_history.h"
 #include "cli/terminal.h"
 
@@ -124,6 +127,7 @@ class IngestAttempt {
                                                              .sort_key = request_.sort_key,
                                                              .checksum_key = reader.get_checksum_key()});
     fixed_options_ = reader.fix_schema(selection_.options);
+    reader.set_registry(registry_);
     outcome_.report =
         reader.read_new_records(request_.thread_count, [&](Block& block) { return session_->append_block(block); });
   }
@@ -164,6 +168,7 @@ class IngestAttempt {
       guard.keys.append_range(list_guard_keys(file, registry));
       if (!file.unterminated_text.empty()) guard.keys.push_back(make_text_sizes_key());
     }
+    guard.keys.append_range(list_table_guard_keys(selection_.files, registry));
     return guard;
   }
 
@@ -177,6 +182,16 @@ class IngestAttempt {
     DeviceNameRegistry::check_names(outcome_.report.device_names, options);
   }
 
+  TrafficComparison check_traffic(RegistryView& registry, std::span<const InputFileDigest> digests) const {
+    TrafficComparison comparison = compare_traffic(*outcome_.report.connections, registry, outcome_.batch_id,
+                                                   request_.replaced_id, selection_.options.is_retraction);
+    // The repeat of a stored batch gets its receipt.
+    const auto is_in_batch = [&](const auto& entry) { return entry.second.ingest_id == outcome_.batch_id; };
+    check_input(comparison.refusal.empty() || std::ranges::any_of(registry.fetch_ingested_files(digests), is_in_batch),
+                "{}", comparison.refusal);
+    return comparison;
+  }
+
   std::optional<IngestReceipt> commit_files(IngestSession& session) {
     CommitConditions conditions{.skips_stored_files = request_.skips_stored_files,
                                 .replaced_ingest_id = request_.replaced_id};
@@ -186,12 +201,22 @@ class IngestAttempt {
                          }));
     conditions.earlier_checksums = list_earlier_checksums(selection_.files);
     conditions.requires_dataset = selection_.options.needs_existing_dataset && get_cluster_feature_version() >= 7;
-    const auto commit_batch = [&](RegistryView& registry) {
+    // The guard covers the traffic samples only if they are read through `registry`.
+    const auto commit_batch = [&](RegistryView& registry, RegistryView& traffic_registry) {
       IngestProvenance provenance = describe_provenance(registry);
+      const TrafficComparison traffic = check_traffic(traffic_registry, provenance.files);
       conditions.guard = make_guard(registry, provenance.registry_entries.value());
+      if (&traffic_registry == &registry) conditions.guard.keys.append_range(traffic.keys);
+      provenance.registry_entries->append_range(traffic.entries);
       return session.commit_batch(std::move(provenance), conditions);
     };
-    if (request_.skips_stored_files) return commit_batch(registry_);
+    if (request_.skips_stored_files) {
+      const auto receipt = commit_batch(registry_, registry_);
+      if (receipt || outcome_.report.connections->get_samples().empty()) return receipt;
+      // Frequent ingests of other files would otherwise make a long one repeat its upload without end.
+      RegistryView current_registry(cluster_, request_.dataset);
+      return commit_batch(registry_, current_registry);
+    }
     if (!has_batch_id()) check_files_differ(selection_.files);
     // The input may include a pipe, so only the check is repeated. Each repetition follows another ingest's commit.
     while (true) {
@@ -203,9 +228,9 @@ class IngestAttempt {
         check_files_not_grown(selection_.files, registry, fixed_options_, request_.thread_count);
       }
       if (!request_.replaced_id.empty())
-        check_replaced_files(selection_.files, registry, request_.dataset, request_.replaced_id);
+        check_replaced_files(selection_.files, registry, request_.dataset, request_.replaced_id, fixed_options_);
       check_device_names(registry);
-      if (const auto receipt = commit_batch(registry)) return receipt;
+      if (const auto receipt = commit_batch(registry, registry)) return receipt;
       const std::optional<DatasetDefaults> defaults = describe_ingest_target(cluster_, request_.dataset).defaults;
       if (!defaults || defaults->schema.default_values.size() == conditions.earlier_checksums.size()) continue;
       if (is_repeatable()) return std::nullopt;

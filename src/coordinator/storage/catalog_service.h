@@ -14,6 +14,14 @@ inline constexpr Duration kRequestWaitTime = 1500ms;
 // a catalog from before kMinRunningFeatureVersion, so its migration needs no `cluster finalize`.
 FeatureVersion choose_initial_feature_version(FeatureVersion stored_version);
 
+// What `cluster recover` and the restoration of the batches tell each other.
+struct BatchRestoration {
+  // An archive is lost only if none of these workers has it. By default they are all members.
+  std::optional<std::set<WorkerId>> required_workers;
+  std::set<WorkerId> missing_workers;  // Those of them that the last attempt needed, but which were down.
+  size_t lost_batch_count = 0;
+};
+
 // The leader's catalog: whether its history can be trusted, and how far it is durable in etcd and recorded on the
 // workers. It keeps `replicas` informed of the groups that the catalog references.
 //
@@ -66,6 +74,14 @@ class CatalogService {
   // `listener` is called, with the lock, when there are commit records to send.
   void set_record_listener(std::function<void()> listener) { record_listener_ = std::move(listener); }
 
+  // The batches in etcd belong to a generation of the catalog. After a recovery, they are *outdated* until they have
+  // been restored from their archives.
+  void set_batch_generation(uint64_t generation) { batch_generation_ = generation; }
+  bool are_batches_current() const { return batch_generation_ == get_catalog().position.generation; }
+  // Throws as check_serving, or kUnavailable if they are outdated.
+  void check_batches_current() const;
+  BatchRestoration& get_restoration() { return restoration_; }
+
   // These five are for `cluster recover`.
   // Reads the workers' names from the configuration file, which can change while this process runs.
   std::set<std::string> read_configured_names() const;
@@ -84,6 +100,8 @@ class CatalogService {
   // `position` must have been on recorders in two domains.
   void advance_recoverable_sequence(const HistoryPosition& position);
   void start_catalog();
+  // Raises the feature version if no leader has served yet. Returns false until that is durable.
+  bool try_finalize_new_cluster();
   void notify_record_listener() const;
 
   ReplicaMap& replicas_;
@@ -100,7 +118,10 @@ class CatalogService {
   uint64_t awaited_index_ = 0;
   uint64_t witnessed_index_ = 0;  // At most that of `recorded_position_`.
   uint64_t overdue_index_ = 0;
+  uint64_t raise_index_ = 0;  // Of the change by try_finalize_new_cluster.
   Clock::time_point witness_time_;  // When `witnessed_index_` last advanced, or was last not awaited.
+  std::optional<uint64_t> batch_generation_;
+  BatchRestoration restoration_;
   bool was_seed_awaited_ = false;
   bool is_history_confirmed_ = false;
   bool is_history_accepted_ = false;

@@ -14,6 +14,7 @@
 #include "record/filter_bounds.h"
 #include "record/filter_graph.h"
 #include "record/value.h"
+#include "storage/secondary_times.h"
 
 namespace tercet {
 namespace {
@@ -244,12 +245,9 @@ Json DatasetOperations::add_column(const OperationScope& scope, const AddColumn&
   }
   schema.columns.push_back(column);
   parse_schema(format_schema(schema));
-  // The catalog and the member lists have the bounds of the first timestamp column.
-  check_input(
-      find_time_word(schema) == find_time_word(dataset.schema),
-      "dataset \"{}\" has no timestamp column, and cannot gain its first; add \"{}\" as i64, or ingest an export "
-      "into a new dataset with --set",
-      scope.dataset, column.name);
+  // Release 0.4.0 would take the column for the time column, whose bounds the earlier segments lack.
+  if (column.type.kind == TypeKind::kTimestamp && !find_time_word(dataset.schema))
+    check_feature_enabled("a dataset's first timestamp column", 7);
   check_input(
       is_link_log(schema) == is_link_log(dataset.schema) || dataset.get_watermark() == 0,
       "column \"{}\" would make dataset \"{}\" a link log, but its expired records were not folded; use another name",
@@ -276,15 +274,24 @@ Json DatasetOperations::replace_ingest(const OperationScope& scope, uint64_t seq
 
 Json DatasetOperations::expire_records(const OperationScope& scope, const ExpiryRequest& request) {
   const Dataset& dataset = get_dataset(scope);
-  check_input(find_time_word(dataset.schema).has_value(), "dataset \"{}\" has no timestamp column to expire by",
-              scope.dataset);
+  check_input(find_time_word(dataset.schema).has_value(),
+              "dataset \"{}\" was created without a timestamp column to expire by", scope.dataset);
   if (request.watermark <= dataset.get_watermark()) return describe_no_change();
   check_expiry(scope.dataset, dataset, request);
   const DeletionRule rule{.sequences = kAllSequences, .watermark = request.watermark};
   if (is_link_log(dataset.schema) && dataset.totals.time_bounds.minimum < request.watermark) {
     return run_net_sort(scope, build_fold_sort(scope.dataset, dataset.schema, request.watermark), request.watermark);
   }
-  return commit_change(scope, {.dataset = scope.dataset, .watermark = request.watermark}, *delete_rows(scope, rule));
+  // The summaries bound `end_time` by the longest duration. For another timestamp, they lack the lags of ingests from
+  // before kSecondaryTimesVersion, and include deleted rows.
+  const auto rewriter = delete_rows(scope, rule, [&](GroupRewriter& target) {
+    if (catalog_.get_catalog().feature_version >= kSecondaryTimesVersion && has_second_timestamp(dataset.schema))
+      target.measure_expired_times(dataset.schema);
+  });
+  Json response = commit_change(scope, {.dataset = scope.dataset, .watermark = request.watermark}, *rewriter);
+  if (const std::optional<TimeMaxima> times = rewriter->get_expired_times())
+    catalog_.append_change(SetExpiredTimes{scope.dataset, *times});
+  return response;
 }
 
 Json DatasetOperations::net_records(const OperationScope& scope) {

@@ -22,6 +22,7 @@ struct ValueOptions {
   std::optional<DateOrder> date_order;               // For dates such as 01/02/2024.
   std::optional<int> year;                           // For dates without one.
   bool has_decimal_comma = false;
+  bool has_argus_dates = false;   // Without date_order, a date without a year has its month first.
   bool infers_time_unit = false;  // From a time's magnitude, without a time_unit. A flow's time is recent.
 };
 
@@ -49,6 +50,10 @@ struct InputOptions {
   std::vector<std::string> stored_row_types;   // Zeek logs or firewall events whose rows are flows,
   std::vector<std::string> skipped_row_types;  // and those whose rows are not.
   std::vector<std::string> dropped_fields;     // Left out of an inferred schema.
+  std::vector<std::string> optional_columns;   // A collector's JSON record may lack their keys.
+  // Whether goflow's 16-byte exporter that ends in 12 zeros is an IPv4 address. By default, its first byte decides.
+  std::optional<bool> pads_ipv4_exporters;
+  bool assumes_plain_files = false;  // Objects whose table log is inaccessible belong to no table.
   // Whether LLDP names are stored in lower case without a domain. By default, two spellings of a name are an error.
   std::optional<bool> removes_domains;
   std::function<std::set<std::string>()> list_stored_devices;  // Null for a new dataset.
