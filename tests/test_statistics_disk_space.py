@@ -149,6 +149,15 @@ def test_the_summaries_of_several_plans_fit_the_disks(start_cluster):
     assert "No space left" not in read_log(cluster)
 
 
+def test_repeated_incremental_batches_fill_no_disk(start_cluster):
+    cluster = start_with_records(start_cluster, "64MiB")
+    job = {"kind": "distinct", "dataset": "t", "key": ["flow"], "rounds": 1, "incremental": True}
+    jobs = [job | {"name": f"job{index}", "where": f"bytes != {41 + index}"} for index in range(8)]
+    for _ in range(3):
+        assert {report["error"] for report in try_jobs(cluster, jobs, stall_timeout_seconds=10).values()} == {None}
+        assert "No space left" not in read_log(cluster)
+
+
 def test_the_summaries_of_concurrent_batches_fit_the_disks(start_cluster):
     cluster = start_with_records(start_cluster, "64MiB")
     jobs = [job | {"incremental": True} for job in build_jobs("distinct", 60)]

@@ -112,8 +112,9 @@ bool PlanQueue::try_start_plan(QueuedPlan& queued, Reservation memory) {
         });
     thread_failure_time_.reset();
     plan.scratch = std::move(queued.scratch);
-    plan.run = std::make_unique<PlanRun>(services_, table_, std::move(queued.plan), queued.index, queued.revision,
-                                         std::move(queued.snapshot), queued.is_resumed, initial_summary_bytes_);
+    plan.run =
+        std::make_unique<PlanRun>(services_, table_, std::move(queued.plan), queued.index, queued.revision,
+                                  std::move(queued.snapshot), queued.is_resumed, *space_, initial_summary_bytes_);
     plan.run->set_disk_space_handler(std::bind_front(&PlanQueue::reserve_disk_space, this));
     evaluate_failpoint("plan.before_start");
     should_run.set_value(true);

@@ -7,7 +7,6 @@
 #include "catalog/table_file.h"
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
-#include "coordinator/storage_service.h"
 #include "coordinator/summaries/plan_reuse_context.h"
 #include "jobs/reuse/day_counts.h"
 #include "planning/manifest_resolution.h"
@@ -22,8 +21,6 @@ constexpr uint64_t kMaxInteractiveBytesPerWorker = 8 * kMiB;
 // A checkpoint delays the next one by this time per attempt that it lists, which limits a plan to 400 KB/s in etcd.
 constexpr auto kCheckpointDelayPerAttempt = 50us;
 constexpr Duration kMaxCheckpointDelay = 500ms;
-// The next batch does not wait for scratch files of up to this share of the free disk space.
-constexpr double kFreeSpaceTolerance = 0.05;
 
 std::vector<uint32_t> compute_report_hashes(std::span<const Bytes> reports) {
   return {std::from_range, std::views::transform(reports, compute_report_hash)};
@@ -55,10 +52,11 @@ std::string get_plan_name(uint32_t plan_index, uint32_t revision) {
 
 PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
                  uint32_t revision, std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed,
-                 uint64_t initial_summary_bytes)
+                 BatchSpaceAccount& space, uint64_t initial_summary_bytes)
     : table_(std::move(table)),
       submission_(table_->get_submission()),
       services_(services),
+      space_(space),
       revision_(revision),
       cluster_(table_->get_cluster_profile(revision)),
       dataset_(table_->get_planning_inputs()->datasets.at(table_->get_manifest().jobs.at(plan.jobs.at(0)).dataset)),
@@ -269,18 +267,8 @@ void PlanRun::write_checkpoints() {
 
 void PlanRun::close_ledger() {
   ledger_.close_ledger();
-  announce_scratch_deletion();
-}
-
-void PlanRun::announce_scratch_deletion() {
-  const auto initial_bytes = static_cast<double>(table_->get_cluster_profile(0).total_free_disk_bytes);
   const BatchUsage usage = scheduler_.get_batch_usage(get_instance_name(submission_));
-  if (static_cast<double>(usage.io.scratch_written_bytes) <= kFreeSpaceTolerance * initial_bytes) return;
-  double free_bytes = (1 - kFreeSpaceTolerance) * initial_bytes;
-  for (const auto lock = table_->lock_jobs(); const JobEntry& job : table_->list_jobs()) {
-    if (job.lifecycle.has_succeeded()) free_bytes -= job.estimate.retained_bytes;
-  }
-  services_.storage.get_disk_space().expect_free_bytes(free_bytes, Clock::now());
+  space_.release_scratch_files(static_cast<double>(usage.io.scratch_written_bytes), Clock::now());
 }
 
 void PlanRun::wait_until(const std::function<bool()>& is_done) {

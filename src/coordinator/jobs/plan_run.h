@@ -3,6 +3,7 @@
 #include "coordinator/jobs/job_table.h"
 #include "coordinator/jobs/leader_services.h"
 #include "coordinator/jobs/round_ledger.h"
+#include "coordinator/space/batch_space_account.h"
 #include "coordinator/summaries/round_space_queue.h"
 #include "planning/reuse_context.h"
 
@@ -14,7 +15,7 @@ class PlanRun final : public PlanContext {
  public:
   // Adds the plan to the scheduler.
   PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
-          uint32_t revision, std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed,
+          uint32_t revision, std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed, BatchSpaceAccount& space,
           uint64_t initial_summary_bytes);
   const std::string& get_id() const { return id_; }
   // Implements reserve_disk_space under the table's lock. The flag says that an earlier leader has admitted the job.
@@ -27,7 +28,7 @@ class PlanRun final : public PlanContext {
   void check_stages();
   // Stores the measurements of full shuffles that have changed, and then grants the input permits that they list.
   void write_checkpoints();
-  // Called at the batch's end, before its clients see that.
+  // Called at the batch's end, before its clients see that. Also releases the batch's scratch space.
   void close_ledger();
   // Returns for how long check_stages has found a stalled stage.
   double get_stall_seconds() const { return stall_time_ ? convert_to_seconds(Clock::now() - *stall_time_) : 0; }
@@ -56,8 +57,6 @@ class PlanRun final : public PlanContext {
   std::optional<std::vector<Bytes>> wait_for_reports(StageId round);
   // See ReuseContext. A decision takes a stage ID, and is stored as that stage's report.
   Bytes record_decision(const std::function<Bytes()>& decide);
-  // Keeps the next batch from being planned for disk space that this batch's scratch files seem to occupy.
-  void announce_scratch_deletion();
   // Starts the first round of incremental sorts, and completes their `reuse`.
   StageId start_counting_round(RoundSpec round);
   StageDefinition define_stage(StageSpec stage) const;
@@ -93,6 +92,7 @@ class PlanRun final : public PlanContext {
   std::shared_ptr<JobTable> table_;
   const BatchSubmission& submission_;
   const LeaderServices services_;
+  BatchSpaceAccount& space_;
   const uint32_t revision_;
   const ClusterProfile cluster_;
   const DatasetProfile& dataset_;

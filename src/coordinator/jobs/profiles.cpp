@@ -2,7 +2,6 @@
 
 #include <fstream>
 #include <ranges>
-#include <thread>
 
 #include "coordinator/space/disk_reports.h"
 #include "coordinator/storage_service.h"
@@ -15,7 +14,6 @@ namespace {
 
 // Bounds the size of a stored profile. Neighboring buckets are merged beyond it.
 constexpr size_t kMaxTimeBucketCount = 256;
-constexpr Duration kReportPollInterval = 50ms;
 
 std::vector<TimeBucketProfile> summarize_times(const DatasetSnapshot& snapshot) {
   std::vector<TimeBucketProfile> groups;
@@ -56,13 +54,9 @@ void apply_declared_rate(std::optional<double>& rate, uint64_t declared_rate) {
 ClusterProfile measure_cluster_profile(const LeaderServices& services, const OutputDestination& output,
                                        MachineRates rates) {
   const bool has_tls = services.has_tls;
+  const std::vector<WorkerInfo> workers = services.membership.list_workers();
   DiskSpaceLedger& ledger = services.storage.get_disk_space();
-  std::vector<WorkerInfo> workers;
-  for (;; std::this_thread::sleep_for(kReportPollInterval)) {
-    workers = services.membership.list_workers();
-    ledger.set_reports(list_disk_reports(workers), Clock::now());
-    if (!ledger.awaits_free_space(Clock::now())) break;
-  }
+  ledger.set_reports(list_disk_reports(workers), Clock::now());
   const std::optional<PlanningSpace> space = ledger.get_planning_space(output);
   uint32_t thread_count = UINT32_MAX;
   uint64_t memory_cap_bytes = UINT64_MAX;

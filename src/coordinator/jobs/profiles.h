@@ -9,7 +9,6 @@ namespace tercet {
 
 // Counts workers that are down too, since they may return. A rate that `rates` lacks is the one that the cluster's
 // configuration declares, or else the leader's own link rate. Throws kUnavailable if no worker has reported.
-// It first waits for reports without the scratch files of a batch that has just ended.
 ClusterProfile measure_cluster_profile(const LeaderServices& services, const OutputDestination& output,
                                        MachineRates rates = {});
 

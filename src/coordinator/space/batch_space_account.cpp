@@ -8,6 +8,7 @@ BatchSpaceAccount::BatchSpaceAccount(DiskSpaceLedger& ledger, const ClusterProfi
     : ledger_(ledger), cluster_(cluster), submit_unix_ms_(submit_unix_ms) {
   const std::scoped_lock lock(ledger_.mutex_);
   ledger_.batch_accounts_.push_back(this);
+  initial_capacity_bytes_ = ledger_.sum_capacity_bytes() + ledger_.estimate_deleted_bytes();
 }
 
 BatchSpaceAccount::~BatchSpaceAccount() {
@@ -19,6 +20,18 @@ void BatchSpaceAccount::set_output_bytes(JobIndex job, double size) {
   const std::scoped_lock lock(ledger_.mutex_);
   outputs_.erase(job);
   if (size > 0) outputs_[job] = {.planned_bytes = size};
+}
+
+void BatchSpaceAccount::release_scratch_files(double size, Clock::time_point now) {
+  const std::scoped_lock lock(ledger_.mutex_);
+  DiskSpaceLedger::EndedBatch& batch = ledger_.ended_batch_;
+  // A small batch, such as a query, does not displace a larger one whose files the reports still include.
+  if (size < ledger_.estimate_deleted_bytes()) return;
+  batch = {.end_time = now, .scratch_bytes = size, .capacity_bytes = initial_capacity_bytes_};
+  for (const BatchSpaceAccount* account : ledger_.batch_accounts_) {
+    for (const Output& output : account->outputs_ | std::views::values)
+      batch.capacity_bytes -= output.planned_bytes + output.added_bytes;
+  }
 }
 
 std::string BatchSpaceAccount::try_book_demand(JobIndex job, const DiskDemand& demand, int64_t now_unix_ms) {

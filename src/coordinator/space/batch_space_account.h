@@ -20,6 +20,8 @@ class BatchSpaceAccount {
   void set_output_bytes(JobIndex job, double size);
   // Replaces the job's output, or removes it and returns why `demand` does not fit.
   std::string try_book_demand(JobIndex job, const DiskDemand& demand, int64_t now_unix_ms);
+  // The batch has ended after writing `size` bytes of scratch files, which the workers now delete. Idempotent.
+  void release_scratch_files(double size, Clock::time_point now);
 
   DiskSpaceLedger& get_ledger() const { return ledger_; }
   // Other batches ignore the ScratchReservations of a suspended batch, because nothing releases them.
@@ -36,6 +38,7 @@ class BatchSpaceAccount {
   DiskSpaceLedger& ledger_;
   const ClusterProfile cluster_;
   const int64_t submit_unix_ms_;
+  double initial_capacity_bytes_ = 0;
   std::atomic<bool> is_suspended_ = false;
   std::map<JobIndex, Output> outputs_;  // Guarded by the ledger's lock.
 };

@@ -19,8 +19,8 @@ constexpr uint64_t kSummaryMarginDivisor = 20;
 constexpr uint64_t kRequestedRewriteDivisor = 4;
 // The reports include a new file before its reservation ends, so a rewrite can count twice against the headroom.
 constexpr uint64_t kBackgroundRewriteDivisor = 2;
-// A new batch waits at most this long for the deletion of an ended batch's scratch files, and for its report.
-constexpr Duration kMaxDeletionDelay = 3s;
+// Two heartbeats, within which the reports show the deletion of scratch files.
+constexpr Duration kDeletionDelay = 1s;
 
 }  // namespace
 
@@ -188,33 +188,32 @@ void DiskSpaceLedger::set_output_demand(const OutputDemand& demand, Clock::time_
   peak_demand_time_ = now;
 }
 
-void DiskSpaceLedger::expect_free_bytes(double size, Clock::time_point now) {
-  const std::scoped_lock lock(mutex_);
-  expected_free_bytes_ = size;
-  expectation_time_ = now;
+double DiskSpaceLedger::sum_capacity_bytes() const {
+  uint64_t size = 0;
+  for (const FileSystem& file_system : file_systems_ | std::views::values) size += file_system.get_capacity_bytes();
+  return static_cast<double>(size);
 }
 
-bool DiskSpaceLedger::awaits_free_space(Clock::time_point now) const {
-  const std::scoped_lock lock(mutex_);
-  if (now - expectation_time_ >= kMaxDeletionDelay) return false;
-  uint64_t free_bytes = 0;
-  for (const FileSystem& file_system : file_systems_ | std::views::values) free_bytes += file_system.free_bytes;
-  return static_cast<double>(free_bytes) < expected_free_bytes_;
+double DiskSpaceLedger::estimate_deleted_bytes() const {
+  if (report_time_ - ended_batch_.end_time >= kDeletionDelay) return 0;
+  return std::clamp(ended_batch_.capacity_bytes - sum_capacity_bytes(), 0.0, ended_batch_.scratch_bytes);
 }
 
 std::optional<PlanningSpace> DiskSpaceLedger::get_planning_space(const OutputDestination& output) const {
   const std::scoped_lock lock(mutex_);
   if (file_systems_.empty()) return std::nullopt;
   PlanningSpace space;
+  const auto deleted_bytes_per_worker = static_cast<uint64_t>(estimate_deleted_bytes()) / report_count_;
   std::vector<std::pair<uint64_t, uint32_t>> shares;  // Per worker, with the number that share its file system.
   for (const auto& [name, file_system] : file_systems_) {
     uint64_t reserve_bytes = output.is_stored ? get_disk_reserve_bytes(file_system.total_bytes) : 0;
     if (output.rewrite_purpose)
       reserve_bytes = std::max(reserve_bytes / 2, file_system.get_rewrite_headroom_bytes(*output.rewrite_purpose));
-    const uint64_t free_bytes = file_system.free_bytes - std::min(file_system.free_bytes, reserve_bytes);
+    const uint64_t total_free_bytes = file_system.free_bytes + deleted_bytes_per_worker * file_system.worker_count;
+    const uint64_t free_bytes = total_free_bytes - std::min(total_free_bytes, reserve_bytes);
     shares.insert(shares.end(), file_system.worker_count,
                   {free_bytes / file_system.worker_count, file_system.worker_count});
-    space.total_free_disk_bytes += file_system.free_bytes;
+    space.total_free_disk_bytes += total_free_bytes;
     space.holds_exports |= output.export_file_system_id != 0 && name.second == output.export_file_system_id;
   }
   // The median, because the scheduler moves tasks away from a single full disk.

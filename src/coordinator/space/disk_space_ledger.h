@@ -108,13 +108,8 @@ class DiskSpaceLedger {
 
   // A lower demand frees space for copies only after kReportDelay.
   void set_output_demand(const OutputDemand& demand, Clock::time_point now);
-  // The workers are deleting a batch's scratch files, after which `size` bytes should be free in all.
-  void expect_free_bytes(double size, Clock::time_point now);
-  // Returns whether the reports may still include such files. That ends after a timeout, since other writes can take
-  // the space.
-  bool awaits_free_space(Clock::time_point now) const;
-  // Returns nullopt without any report. A batch whose parts go to the workers' disks does not get
-  // the space of the output demand.
+  // Returns nullopt without any report. The scratch files of a batch that has just ended count as free. A batch whose
+  // parts go to the workers' disks does not get the space of the output demand.
   std::optional<PlanningSpace> get_planning_space(const OutputDestination& output) const;
 
  private:
@@ -148,8 +143,17 @@ class DiskSpaceLedger {
     WorkerId worker = 0;
     uint64_t size = 0;
   };
+  struct EndedBatch {
+    Clock::time_point end_time;
+    double scratch_bytes = 0;   // All that it has written.
+    double capacity_bytes = 0;  // Of all file systems, once those files are deleted.
+  };
 
   const FileSystem* find_file_system(WorkerId worker) const;
+  // The caller of these two holds the lock.
+  double sum_capacity_bytes() const;
+  // Returns the size of the scratch files of `ended_batch_` that the reports still include.
+  double estimate_deleted_bytes() const;
 
   mutable std::mutex mutex_;
   std::map<std::pair<std::string, uint64_t>, FileSystem> file_systems_;
@@ -161,8 +165,7 @@ class DiskSpaceLedger {
   double output_demand_bytes_ = 0;
   double peak_demand_bytes_ = 0;
   Clock::time_point peak_demand_time_;
-  double expected_free_bytes_ = 0;
-  Clock::time_point expectation_time_;
+  EndedBatch ended_batch_;
   std::vector<const BatchSpaceAccount*> batch_accounts_;
   std::vector<const ScratchReservation*> scratch_reservations_;  // Oldest first.
 };

@@ -31,7 +31,8 @@ class RoundSpaceQueue::Request final : public RoundSpaceRequest {
  private:
   bool must_wait_for(const Request& other, bool is_older) const {
     if (other.owner_->is_stalled) return false;
-    if (other.is_granted_) return other.owner_->priority >= owner_->priority || other.owner_->batch_id == owner_->batch_id;
+    if (other.is_granted_)
+      return other.owner_->priority >= owner_->priority || other.owner_->batch_id == owner_->batch_id;
     return other.owner_->priority > owner_->priority || (other.owner_->priority == owner_->priority && is_older);
   }
 

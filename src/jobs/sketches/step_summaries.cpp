@@ -115,10 +115,8 @@ SummaryRound StepSummaries::plan_round(std::span<Step> steps) {
 bool StepSummaries::try_stop_keeping(double size) {
   if (!keeps_summaries_) return false;
   const double max_bytes = kMaxWrittenDiskShare * get_shuffle_space_bytes(resources_.cluster);
-  keeps_summaries_ = decode_message<bool>(reuse_.record_decision([&] {
-    const auto written_bytes = static_cast<double>(reuse_.get_written_bytes());
-    return encode_message(written_bytes == 0 || written_bytes + size <= max_bytes);
-  }));
+  keeps_summaries_ = decode_message<bool>(reuse_.record_decision(
+      [&] { return encode_message(static_cast<double>(reuse_.get_written_bytes()) + size <= max_bytes); }));
   return !keeps_summaries_;
 }
 
