@@ -8,7 +8,6 @@ import shutil
 import subprocess
 
 import numpy as np
-import pyarrow as pa
 import pytest
 from support.cluster import Cluster, get_comparable_results
 from support.daily_log import DAY_MS, FIRST_DAY_MS, get_reuse_counts
