@@ -4,9 +4,9 @@ import re
 
 import pytest
 from support.cluster import wait_until
-from support.commands import read_log, try_job, try_jobs
+from support.commands import read_log, try_job, try_jobs, write_text
 from support.daily_log import DailyLog
-from support.disks import mount_small_disks
+from support.disks import get_mounted_directory, mount_small_disks
 from support.failpoint_gate import FailpointGate
 from test_retry_charges import hold_next_round
 
@@ -149,12 +149,51 @@ def test_the_summaries_of_several_plans_fit_the_disks(start_cluster):
     assert "No space left" not in read_log(cluster)
 
 
+def test_repeated_incremental_batches_fill_no_disk(start_cluster):
+    cluster = start_with_records(start_cluster, "64MiB")
+    job = {"kind": "distinct", "dataset": "t", "key": ["flow"], "rounds": 1, "incremental": True}
+    jobs = [job | {"name": f"job{index}", "where": f"bytes != {41 + index}"} for index in range(8)]
+    for _ in range(3):
+        assert {report["error"] for report in try_jobs(cluster, jobs, stall_timeout_seconds=10).values()} == {None}
+        assert "No space left" not in read_log(cluster)
+
+
 def test_the_summaries_of_concurrent_batches_fit_the_disks(start_cluster):
     cluster = start_with_records(start_cluster, "64MiB")
     jobs = [job | {"incremental": True} for job in build_jobs("distinct", 60)]
     for process in [cluster.start_batch(jobs[index::6]) for index in range(6)]:
         cluster.finish_batch(process)
     assert "No space left" not in read_log(cluster)
+
+
+@pytest.mark.parametrize("priority", [0, 10])
+def test_an_incremental_job_does_not_wait_for_the_end_of_another_batch(start_cluster, priority):
+    cluster = start_with_records(start_cluster, "64MiB")
+    DailyLog(cluster, "other").ingest_days([0, 1], 40_000)
+    job = {"kind": "distinct", "dataset": "t", "key": ["flow"], "rounds": 1, "incremental": True}
+    jobs = [job | {"name": f"job{index}", "where": f"bytes != {41 + index}"} for index in range(300)]
+    cluster.run_command("run", cluster.write_json({"jobs": jobs}), "--run-id", "long", "--no-wait")
+    wait_until(lambda: read_log(cluster).count("round_closed") > 3, "the batch runs")
+    assert try_job(cluster, job | {"dataset": "other", "priority": priority})["error"] is None
+    assert not cluster.run_json("batch", "show", "long")["is_finished"]
+
+
+def test_an_incremental_job_does_not_wait_for_a_stalled_batch(start_cluster):
+    cluster = start_with_records(start_cluster, "64MiB")
+    DailyLog(cluster, "other").ingest_days([0, 1], 40_000)
+    cluster.wait_until_healthy()
+    job = {"name": "job", "kind": "distinct", "key": ["flow"], "rounds": 1, "incremental": True}
+    # The stalled job needs a stored table that has lost every copy.
+    cluster.run_command("table", "put", "sites", write_text(cluster, "prefix,label\n0.0.0.0/1,low\n"))
+    cluster.run_command("cluster", "wait")
+    for worker_id in cluster.list_process_ids("worker"):
+        paths = (get_mounted_directory(cluster, worker_id) / "segments").iterdir()
+        min(paths, key=lambda path: path.stat().st_size).unlink()
+    stalled_job = job | {"dataset": "t", "where": "sites(host) != 'none'"}
+    manifest_path = cluster.write_json({"jobs": [stalled_job], "stall_timeout_seconds": 600})
+    cluster.run_command("run", manifest_path, "--run-id", "stalled", "--no-wait")
+    wait_until(lambda: cluster.run_json("batch", "show", "stalled")["jobs"][0]["stall_reason"], "the job stalls")
+    assert try_job(cluster, job | {"dataset": "other", "deadline_seconds": 30})["error"] is None
 
 
 def test_a_batch_gets_the_space_of_the_previous_batchs_shuffle(start_cluster):
