@@ -125,8 +125,9 @@ def test_a_compacted_table_is_stored_in_several_ingests_until_it_changes(cluster
     table = DeltaTable(cluster)
     table.write_commit({"old": [1, 2, 3]})
     table.write_commit({"a": [1], "b": [2], "c": [3]}, ["old"], is_data_change=False)
-    for name in "ab":
+    table.write_commit({"appended": [7]})
+    for name in ("appended", "a", "b"):
         cluster.run_command("ingest", table.dataset, table.directory / name, *options)
     table.write_commit({"d": [3, 2]}, ["b", "c"], is_data_change=False)
     assert REFUSAL in try_command(cluster, "ingest", table.dataset, table.directory / "d", *options).stderr
-    assert table.read_values() == [1, 2]
+    assert table.read_values() == [1, 2, 7]

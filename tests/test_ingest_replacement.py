@@ -23,12 +23,14 @@ def test_a_new_file_does_not_stand_for_a_deleted_file_of_the_batch(spool, option
     spool.write_file("a.csv", [1, 2])
     store_file(spool, "b.csv", [3, 4], "--batch-id", "first")
     (spool.directory / "b.csv").unlink()
-    spool.write_file("a.csv", [1, 9])
+    spool.write_file("a.csv", [8, 9])
     spool.write_file("c.csv", [5, 6])
     assert "the input lacks 1" in spool.get_error("--replace", "first", *options)
     spool.write_file("b.csv", [3, 4])
     spool.run_ingest("--replace", "first", *options)
-    assert spool.read_values() == [1, 3, 4, 5, 6, 9]
+    if options:
+        assert spool.run_ingest("--replace", "first", *options)["duplicate"]
+    assert spool.read_values() == [3, 4, 5, 6, 8, 9]
 
 
 @pytest.mark.parametrize("change", ["rotation", "copies"])
@@ -38,10 +40,9 @@ def test_the_files_of_a_batch_are_replaced_from_other_paths(spool, change):
     rename_file(spool, "b.csv", "b-1.csv")
     if change == "copies":
         rename_file(spool, "a.csv", "a-1.csv")
-        spool.write_file("b-1.csv", [8, 4])
     spool.write_file("a-1.csv" if change == "copies" else "a.csv", [9, 2])
     spool.run_ingest("--replace", "first")
-    assert spool.read_values() == [2, *([4, 8] if change == "copies" else [3, 4]), 9]
+    assert spool.read_values() == [2, 3, 4, 9]
 
 
 @pytest.mark.parametrize("replaced_id", ["first", "second"])
@@ -73,7 +74,7 @@ def test_a_table_does_not_replace_one_of_its_two_batches(cluster, is_compacted):
     if is_compacted:
         table.write_commit({"c": [4, 3, 2, 1]}, ["a", "b"], is_data_change=False)
     options = ["--replace", "b", "--batch-id", "whole"]
-    assert "first undo the table's other batches" in table.get_error(*options)
+    assert "other batches have no other files, first undo them" in table.get_error(*options)
     undo_batch(table, "a")
     assert [table.run_ingest(*options)["duplicate"] for _ in range(2)] == [False, True]
     assert table.read_values() == [1, 2, 3, 4]
@@ -92,8 +93,25 @@ def test_the_time_zone_outlasts_the_first_batch_if_others_were_read_in_it(cluste
     assert ingest_noon(3) == "2026-01-03T11:00:00.000Z"
 
 
-def test_the_replacement_of_a_later_batch_does_not_change_the_time_zone(cluster, spool):
-    for day, options in enumerate([["--timezone", "+01:00"], [], ["--replace", 2, "--timezone", "+09:00"]], start=1):
+@pytest.mark.parametrize("is_first_replaced", [False, True])
+def test_the_replacement_of_a_later_batch_does_not_change_the_time_zone(cluster, spool, is_first_replaced):
+    first_options = ["--replace", 1, "--timezone", "+01:00"] if is_first_replaced else []
+    steps = [["--timezone", "+01:00"], [], first_options, ["--replace", 2, "--timezone", "+09:00"]]
+    for day, options in enumerate(steps, start=1):
         path = write_text(cluster, f"time,n\n2026-01-0{day} 12:00,1\n")
         cluster.run_command("ingest", spool.dataset, path, "--batch-id", day, *options)
     assert cluster.run_json("dataset", "describe", spool.dataset)["timezone"] == "+01:00"
+
+
+@pytest.mark.parametrize("has_other_partition", [False, True])
+def test_a_rewritten_partition_replaces_only_a_batch_of_its_own(cluster, has_other_partition):
+    table = DeltaTable(cluster)
+    table.write_commit({"site=1/a": [1], "site=1/b": [2]}, partitionValues={"site": "1"})
+    if not has_other_partition:
+        table.store_new("--batch-id", "first", "--drop", "site")
+    table.write_commit({"site=2/c": [7]}, partitionValues={"site": "2"})
+    table.store_new("--batch-id", "first" if has_other_partition else "second", "--drop", "site")
+    files = {"site=1/d": [2, 4], "site=1/e": [3, 1], "site=1/f": [5]}
+    table.write_commit(files, ["site=1/a", "site=1/b"], partitionValues={"site": "1"})
+    try_command(cluster, "ingest", table.dataset, table.directory / "site=1", "--replace", "first")
+    assert table.read_values() == ([1, 2, 7] if has_other_partition else [1, 2, 3, 4, 5, 7])

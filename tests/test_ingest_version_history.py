@@ -455,14 +455,23 @@ def test_a_retraction_that_is_much_larger_than_the_files_that_it_cancels_is_noti
     assert spool.store_new()[0] == 1
 
 
-def test_a_retraction_among_other_rows_counts_after_a_later_ingest_was_retracted(spool):
+@pytest.mark.parametrize("removal", ["retraction", "undo", "grown_retraction"])
+def test_a_retraction_among_other_rows_counts_after_another_ingest_was_removed(spool, removal):
     store_file(spool, "other.csv", [7])
-    store_file(spool, "log.csv", [1, 2])
+    store_file(spool, "log.csv", [1, 2], "--batch-id", "first")
     retract_files(spool, {"x": [1, 7, 2]})
     spool.cluster.run_command("ingest", spool.dataset, spool.directory / "log.csv", "--batch-id", "again")
-    retract_files(spool, {"y": [1, 2]})
-    status, _ = try_store_file(spool, "log.csv", [1, 2, 3])
-    assert (status, read_net_values(spool)) == (2, [])
+    if removal == "undo":
+        undo_batch(spool, "first")
+    elif removal == "retraction":
+        retract_files(spool, {"y": [1, 2]})
+    else:
+        store_file(spool, "log.csv", [1, 2, 3])
+        retract_files(spool, {"y": [1, 2, 3]})
+    assert "if all those batches were undone or retracted" in try_store_file(spool, "log.csv", [1, 2, 3, 4])[1]
+    spool.cluster.run_command("ingest", spool.dataset, spool.directory / "log.csv", "--batch-id", "whole")
+    store_file(spool, "log.csv", [1, 2, 3, 4, 5])
+    assert read_net_values(spool) == [1, 2, 3, 4, 5]
 
 
 def test_the_remedy_for_an_edited_file_covers_deleted_records(spool):

@@ -231,7 +231,8 @@ PlacementOffer SegmentUploader::choose_placement(const EncodedSegment& segment, 
   return offers_[used_offer_count_++];
 }
 
-UploadedGroup SegmentUploader::upload_segment(const EncodedSegment& segment, PlacementOffer offer, std::vector<std::string>& holders) {
+UploadedGroup SegmentUploader::upload_segment(const EncodedSegment& segment, PlacementOffer offer,
+                                              std::vector<std::string>& holders) {
   Clock::time_point deadline = Clock::now() + (evaluate_failpoint("ingest.short_timeout") ? 10s : kSegmentTimeout);
   CallOptions options{kFirstWriteTimeout, stop_source_.get_token()};
   Clock::time_point chunk_start_time;

@@ -89,7 +89,7 @@ class SegmentUploader {
   size_t used_offer_count_ = 0;                        // This prefix of `offers_` has a full segment each.
   size_t unused_placement_count_;                      // Until the leader is asked for current placements.
   Clock::time_point offer_check_time_ = Clock::now();  // Of the last request that returned or confirmed `offers_`.
-  Clock::time_point offer_expiry_time_;  // When expire_offers last discarded them.
+  Clock::time_point offer_expiry_time_;                // When expire_offers last discarded them.
   size_t placed_segment_count_ = 0;
   std::unordered_map<std::string, WorkerShare> shares_;     // By address.
   std::map<uint32_t, uint64_t> copyset_bytes_;              // By copyset index.

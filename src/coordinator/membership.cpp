@@ -112,7 +112,8 @@ void Membership::check_not_replaced(WorkerId id, uint64_t incarnation) const {
       entry->second.description.incarnation == incarnation || replaced == replaced_incarnations_.end() ||
       !std::ranges::contains(replaced->second, incarnation))
     return;
-  throw_error(ErrorCode::kUnavailable, "another process has replaced incarnation={:016x} of worker {}", incarnation, id);
+  throw_error(ErrorCode::kUnavailable, "another process has replaced incarnation={:016x} of worker {}", incarnation,
+              id);
 }
 
 void Membership::set_state(WorkerInfo& entry, WorkerState state) {

@@ -201,7 +201,7 @@ struct JobEstimate {
   uint64_t result_bytes = 0;           // The JSON text of the rows in the job's result.
   double retained_bytes = 0;           // The disk space that is reserved for the output.
   uint32_t concurrent_task_count = 0;  // How many of its tasks a worker runs at once; 0 if that is no limit.
-  bool may_extend_plan = false;  // Whether it can take one round more than `planned_rounds`; see RoundSpec.
+  bool may_extend_plan = false;        // Whether it can take one round more than `planned_rounds`; see RoundSpec.
   double idle_thread_seconds = 0;      // Of the threads that those tasks leave without memory to work in.
 };
 

@@ -36,11 +36,12 @@ std::multimap<uint64_t, TableFiles> count_table_files(std::span<const TrackedFil
   return tables;
 }
 
-// Returns the number of `files` outside tables that stand for no file of the ingest. It is 0 if none has the path or
-// the start of one, since all may then be corrected copies.
+// Returns the number of `files` outside tables that stand for no file of the ingest. It is 0 if none has the path of
+// one, since all may then be corrected copies.
 size_t count_other_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& ingest_id) {
   fetch_versions(files, registry);
   size_t file_count = 0;
+  bool has_stored_path = false;
   std::set<std::pair<uint64_t, std::string>> originals;  // Only the parts of an export can have the same records.
   for (const TrackedFile& file : files) {
     if (file.input.table_version != nullptr) continue;
@@ -50,12 +51,42 @@ size_t count_other_files(std::span<const TrackedFile> files, RegistryView& regis
              originals.emplace(version.checksum, file.input.export_schema ? file.input.path : "").second;
     };
     const RegistryMatch* previous = find_path_version(file, registry);
-    if (previous != nullptr && add_original(previous->version.value())) continue;
+    if (previous != nullptr && add_original(previous->version.value())) {
+      has_stored_path = true;
+      continue;
+    }
     for (const auto& [version, is_undone] : list_predecessors(file, registry)) {
       if (may_start_with(file, version.value()) && add_original(*version)) break;
     }
   }
-  return originals.empty() ? 0 : file_count - originals.size();
+  return has_stored_path ? file_count - originals.size() : 0;
+}
+
+// Returns by how many the `files` that are a part of a table outnumber the ingest's files among them, and among those
+// that their partitions have removed.
+size_t count_other_table_files(std::span<const TrackedFile> files, RegistryView& registry,
+                               const std::string& ingest_id) {
+  std::map<const LoggedTableVersion*, size_t> file_counts;
+  for (const TrackedFile& file : files) ++file_counts[file.input.table_version.get()];
+  size_t file_count = 0;
+  std::map<std::string, TrackedFile> candidates;  // By path.
+  std::set<const std::vector<std::string>*> partitions = {nullptr};
+  for (const TrackedFile& file : files) {
+    const InputFile& input = file.input;
+    if (!input.table_version || file_counts[input.table_version.get()] == input.table_version->file_paths.size())
+      continue;
+    ++file_count;
+    candidates.emplace(input.canonical_path, file.make_sibling(input.canonical_path));
+    if (!partitions.insert(input.provenance.removed_paths.get()).second) continue;
+    for (const std::string& path : *input.provenance.removed_paths) candidates.emplace(path, file.make_sibling(path));
+  }
+  const std::vector originals(std::from_range, candidates | std::views::values | std::views::as_rvalue);
+  fetch_versions(originals, registry, /*includes_history=*/false);
+  const size_t original_count = std::ranges::count_if(originals, [&](const TrackedFile& original) {
+    const RegistryMatch* match = find_path_version(original, registry);
+    return match != nullptr && match->version.value().ingest_id == ingest_id;
+  });
+  return file_count - std::min(file_count, original_count);
 }
 
 void check_selection_named(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,
@@ -67,7 +98,8 @@ void check_selection_named(std::span<const TrackedFile> files, RegistryView& reg
     // A whole table replaces exactly its own files, whose number a compaction or an append has changed.
     std::multimap<uint64_t, TableFiles> tables = count_table_files(files);
     uint64_t stored_count = version.record_count;
-    uint64_t named_count = files.size() - count_other_files(files, registry, replaced_id);
+    uint64_t named_count = files.size() - count_other_files(files, registry, replaced_id) -
+                           count_other_table_files(files, registry, replaced_id);
     for (const auto [words, directory_hash] :
          std::views::zip(version.scattered_checksums | std::views::chunk(2), version.record_samples)) {
       auto table = tables.find(words.front());
@@ -114,7 +146,8 @@ void check_tables_replaced(std::span<const TrackedFile> files, RegistryView& reg
     if (previous != nullptr) fetch_retractions({&previous->version.value(), 1}, registry);
     check_input(previous == nullptr ? !reinserted_files.contains(&file) : is_removed_version(*previous, registry),
                 "--replace removes only batch \"{}\", but another batch may have stored rows of {}, so nothing is "
-                "stored; ingest its Delta Lake table into a new dataset, or first undo the table's other batches",
+                "stored; ingest its Delta Lake table into a new dataset, or if the table's other batches have no other "
+                "files, first undo them",
                 replaced_id, file.input.path);
   }
 }
@@ -135,6 +168,15 @@ RegistryEntry make_selection_entry(std::span<const TrackedFile> files, const std
 
 void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,
                           const std::string& replaced_id, const InputOptions& options) {
+  const IngestListing* listing = registry.fetch_ingests(replaced_id);
+  const ListedIngest* replaced = nullptr;
+  if (listing != nullptr) {
+    for (const ListedIngest& ingest : listing->ingests | std::views::values) {
+      if (ingest.id == replaced_id) replaced = &ingest;
+    }
+  }
+  // The leader refuses a batch that is not live, unless this ingest repeats its replacement.
+  if (replaced != nullptr && replaced->is_undone) return;
   check_selection_named(files, registry, dataset, replaced_id);
   for (const TrackedFile& file : files) {
     const RegistryMatch* previous = find_path_version(file, registry);
@@ -145,12 +187,7 @@ void check_replaced_files(std::span<const TrackedFile> files, RegistryView& regi
                 "earlier version from another path with --retract, and then the new one without --replace",
                 file.input.path, describe_ingests(version));
   }
-  // The leader refuses a batch that is not live, unless this ingest repeats its replacement.
-  const IngestListing* listing = registry.fetch_ingests(replaced_id);
-  if (listing == nullptr) return;
-  const auto ingests = listing->ingests | std::views::values;
-  const auto replaced = std::ranges::find(ingests, replaced_id, &ListedIngest::id);
-  if (replaced == ingests.end() || (*replaced).is_undone) return;
+  if (replaced == nullptr) return;
   check_input(!has_partial_file(*replaced, *listing),
               "batch \"{0}\" stored only a part of a file that has grown, and --replace removes only one batch, so "
               "nothing is stored; ingest that file's earlier version with --retract, and then the new one without "

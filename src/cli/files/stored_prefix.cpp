@@ -90,20 +90,19 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
   const StoredCounts counts(predecessors, matched_checksums, registry);
   const uint64_t live_end = counts.get_live_end();
   StoredPrefix prefix;
-  const FileVersion* first_version = &matches.front().version.value();  // The last live one that was stored in full.
+  // A later ingest in full makes up for the retractions that `counts` lacks, unless an undo or another one offsets it.
+  const FileVersion* first_version = &matches.front().version.value();
+  int64_t spare_count = counts.get_min_count(1) - 1;
+  bool is_first_version = true;
   bool is_unverified = false;
-  uint64_t retracted_count = 0;
-  for (const auto& [version, is_undone] : matches) {
-    if (is_retracted(version.value(), registry)) retracted_count = std::max(retracted_count, version->record_count);
-  }
   for (const auto& [version, is_undone] : predecessors) {
     if (is_copy_version(version.value()) || !matched_checksums.contains(version->checksum)) continue;
     // It ends the effect of earlier removals of later records.
     if (!is_undone && !version->is_appended && counts.get_min_count(version->record_count) > 0) {
-      // A later retraction may have cancelled this ingest, and not an earlier one.
-      if (version->record_count > retracted_count) first_version = &*version;
+      if (!is_first_version && spare_count-- > 0) first_version = &*version;
       if (version->record_count >= live_end) prefix = {}, is_unverified = false;
     }
+    is_first_version = false;
     if (version->record_count >= prefix.version.record_count) prefix.version = *version;
     prefix.is_retracted |= !is_undone;
     prefix.is_removal_exact &= !is_undone || !version->is_appended || version->omitted_record_count > 0;
@@ -113,10 +112,10 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
   if (prefix.version.record_count == 0) prefix.version = *first_version;
   const uint64_t record_count = prefix.version.record_count;
   prefix.removed_ranges = counts.list_removed_ranges(record_count);
-  if (prefix.removed_ranges.empty() &&
+  if (live_end > 0 &&
       (may_be_retracted(file, *first_version, prefix.version, counts, retractions, registry, options) ||
-       may_hide_removal(file, prefix.version, matches, registry, options))) {
-    prefix.removed_ranges.emplace_back(0, record_count);
+       (prefix.removed_ranges.empty() && may_hide_removal(file, prefix.version, matches, registry, options)))) {
+    prefix.removed_ranges = {{0, record_count}};
     prefix.is_removal_exact = false;
   }
   prefix.is_removal_exact &= !is_unverified && (prefix.removed_ranges.empty() || registry.has_replaced_ingest() ||

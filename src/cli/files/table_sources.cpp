@@ -199,12 +199,12 @@ void find_removed_files(std::span<const TrackedFile> files, RegistryView& regist
   }
 }
 
-// Returns a key for the current files of each table that has a rewritten one among `files`.
+// Returns a key for the current files of each table among `files`.
 std::map<const LoggedTableVersion*, RegistryKey> make_version_keys(std::span<const TrackedFile> files) {
   std::map<const LoggedTableVersion*, RegistryKey> keys;
   for (const TrackedFile& file : files) {
     const LoggedTableVersion* version = file.input.table_version.get();
-    if (version == nullptr || !file.input.provenance.may_be_rewritten || keys.contains(version)) continue;
+    if (version == nullptr || keys.contains(version)) continue;
     uint64_t hash = 0;
     for (const std::string& path : version->file_paths) hash = hash_bytes(view_bytes(path), hash);
     keys[version] = hash_key_text(format_text("initial version {}", hash));

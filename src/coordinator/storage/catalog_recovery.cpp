@@ -181,10 +181,11 @@ void CatalogRecovery::check_archive_holders(bool is_forced) {
   if (ids.empty() || !std::ranges::all_of(ids, is_down)) return;
   if (is_forced && std::ranges::includes(reported_missing_workers_, ids)) return require_running_workers();
   reported_missing_workers_ = ids;
-  throw_error(ErrorCode::kConflict,
-              "the catalog is rebuilt, but {} workers that are down, such as worker-{}, may hold batches that remain to "
-              "be restored; start them, or repeat the command with --force to give those up",
-              ids.size(), *ids.begin());
+  throw_error(
+      ErrorCode::kConflict,
+      "the catalog is rebuilt, but {} workers that are down, such as worker-{}, may hold batches that remain to "
+      "be restored; start them, or repeat the command with --force to give those up",
+      ids.size(), *ids.begin());
 }
 
 void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {

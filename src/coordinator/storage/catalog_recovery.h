@@ -33,7 +33,7 @@ class CatalogRecovery {
   std::optional<Clock::time_point> start_time_;
   bool was_rebuilt_ = false;
   std::set<WorkerId> reported_missing_workers_;  // By check_archive_holders.
-  std::set<std::string> damaged_recorders_;  // Since the last report.
+  std::set<std::string> damaged_recorders_;      // Since the last report.
 };
 
 }  // namespace tercet

@@ -118,7 +118,7 @@ class CatalogService {
   uint64_t awaited_index_ = 0;
   uint64_t witnessed_index_ = 0;  // At most that of `recorded_position_`.
   uint64_t overdue_index_ = 0;
-  uint64_t raise_index_ = 0;  // Of the change by try_finalize_new_cluster.
+  uint64_t raise_index_ = 0;        // Of the change by try_finalize_new_cluster.
   Clock::time_point witness_time_;  // When `witnessed_index_` last advanced, or was last not awaited.
   std::optional<uint64_t> batch_generation_;
   BatchRestoration restoration_;

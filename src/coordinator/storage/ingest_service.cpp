@@ -42,22 +42,23 @@ bool may_miss_repeat(const Dataset& dataset, const CommitUploadRequest& request)
          (!request.ingest.has_explicit_id && !ingests.empty() && ingests.back().sequence > column_sequence);
 }
 
-// Other ingests rely on the dataset's zone, so only its first ingest, or the replacement of that one, sets it.
+// Other ingests rely on the dataset's zone, so only its first ingest, or the replacement of that one or of the only one
+// in that zone, sets it.
 bool may_set_timezone(const Dataset& dataset, const CommitIngest& change) {
   if (dataset.timezone == change.provenance.timezone || dataset.totals.record_count == 0) return true;
   if (!change.undo) return false;
-  const IngestRecord& replaced = get_ingest(change.undo->undone_ingest.value());
-  const auto earlier_zone = dataset.replaced_timezones.find(replaced.sequence);
-  return dataset.totals.record_count == replaced.record_count ||
-         (earlier_zone != dataset.replaced_timezones.end() && earlier_zone->second != dataset.timezone);
+  const IndexEntry& entry = change.undo->undone_ingest.value();
+  const IngestRecord& replaced = get_ingest(entry);
+  // Each later ingest that was read in the zone has it as its earlier one.
+  return entry.first.ordinal == 0 || dataset.totals.record_count == replaced.record_count ||
+         (dataset.replaced_timezones.contains(replaced.sequence) &&
+          !std::ranges::contains(dataset.replaced_timezones | std::views::values, dataset.timezone));
 }
 
 // An ingest that was read in the dataset's zone sets it again, so that the undo of an earlier one does not remove it.
 std::string choose_timezone(const Dataset& dataset, const CommitIngest& change) {
-  constexpr ptrdiff_t kMaxRepeatCount = 16;  // Each is an entry of the catalog.
-  if (!change.provenance.timezone.empty()) return may_set_timezone(dataset, change) ? change.provenance.timezone : "";
-  const ptrdiff_t repeat_count = std::ranges::count(dataset.replaced_timezones | std::views::values, dataset.timezone);
-  return change.undo || repeat_count < kMaxRepeatCount ? dataset.timezone : "";
+  if (change.provenance.timezone.empty()) return dataset.timezone;
+  return may_set_timezone(dataset, change) ? change.provenance.timezone : "";
 }
 
 void check_commit_memory(uint64_t memory_bytes, uint64_t file_count) {

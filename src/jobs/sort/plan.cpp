@@ -27,7 +27,10 @@ double estimate_shuffle_bytes(const SortSizing& sizing) {
 class SortPlanner {
  public:
   SortPlanner(const DatasetProfile& dataset, const ClusterProfile& cluster)
-      : dataset_(dataset), cluster_(cluster), disk_(cluster, get_max_scratch_bytes(dataset, cluster)), unencoded_disk_(disk_) {}
+      : dataset_(dataset),
+        cluster_(cluster),
+        disk_(cluster, get_max_scratch_bytes(dataset, cluster)),
+        unencoded_disk_(disk_) {}
 
   // Accepts the job unless the estimate has a refusal.
   JobEstimate add_job(const JobSpec& job) {
@@ -49,7 +52,8 @@ class SortPlanner {
     if (!refusal_reason.empty()) return estimate;
     if (!sort.has_filter) estimate.retained_bytes = estimate_retained_bytes(shuffle_bytes, cluster_);
     total_shuffle_bytes_ += shuffle_bytes;
-    const double unencoded_bytes = static_cast<double>(dataset_.record_count) * (sort.spec.get_word_count() + 1) * sizeof(Word);
+    const double unencoded_bytes =
+        static_cast<double>(dataset_.record_count) * (sort.spec.get_word_count() + 1) * sizeof(Word);
     may_need_probes_ |= !unencoded_disk_.reserve_bytes(std::max(shuffle_bytes, unencoded_bytes), sort.layout.has_rank);
     add_to_family(std::move(sort), std::move(sizing), job.is_incremental);
     accepted_jobs_.push_back(job.index);
