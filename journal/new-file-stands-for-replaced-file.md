@@ -6,7 +6,7 @@
 
 **Cause.** Only the numbers of files were compared.
 
-**Fix.** Once one file of the input has the path of a file of the batch, only those with such a path or start count. A part of a Delta Lake table counts for the batch's files in its partitions. A second tester (a model) found that a first version of this refused a repeated `--replace` and a corrected copy of the directory, and omitted tables (SP1, SP3, SP5).
+**Fix.** Once one file of the input has the path of a file of the batch, only those with such a path or start count. A part of a Delta Lake table counts for the batch's files in its partitions. A second tester (a model) found that a first version of this refused a repeated `--replace` and a corrected copy of the directory, and omitted tables (SP1, SP3, SP5). A replacement now also inherits the check (SP8).
 
 **Cost.** A mix of files at their own paths and corrected copies elsewhere is refused. If none is at its path, the numbers still decide.
 

@@ -59,6 +59,15 @@ def test_a_touched_or_rotated_file_is_not_stored_again_with_other_values(unfinal
         assert spool.run_ingest(*options)["record_count"] == 1
 
 
+def test_the_same_bytes_are_stored_with_another_constant(unfinalized_cluster):
+    spool = Spool(unfinalized_cluster)
+    schema_path = unfinalized_cluster.write_schema({"n": "u64", "day": "u8"})
+    for day in (1, 2):
+        spool.write_file("ports.csv", [7])
+        spool.run_ingest("--schema", schema_path, "--set", f"day={day}")
+    assert spool.read_values() == [7, 7]
+
+
 @mark_open_bug("a file at another path is recognized only by its records")
 def test_a_copy_is_not_stored_again_with_other_values(unfinalized_cluster):
     cluster = unfinalized_cluster

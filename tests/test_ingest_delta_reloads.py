@@ -131,3 +131,13 @@ def test_a_compacted_table_is_stored_in_several_ingests_until_it_changes(cluster
     table.write_commit({"d": [3, 2]}, ["b", "c"], is_data_change=False)
     assert REFUSAL in try_command(cluster, "ingest", table.dataset, table.directory / "d", *options).stderr
     assert table.read_values() == [1, 2, 7]
+
+
+def test_appends_with_a_recurring_record_follow_the_deletion_of_a_partition(cluster):
+    table = DeltaTable(cluster)
+    for day, values in enumerate([[5, 1], [2, 5], [3, 5]]):
+        if day == 2:
+            table.write_commit(removed=["0.parquet"])
+        table.write_commit({f"{day}.parquet": values}, partitionValues={"day": str(day)})
+        table.store_new("--drop", "day")
+    assert table.read_values() == [1, 2, 3, 5, 5, 5]

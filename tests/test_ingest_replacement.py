@@ -115,3 +115,13 @@ def test_a_rewritten_partition_replaces_only_a_batch_of_its_own(cluster, has_oth
     table.write_commit(files, ["site=1/a", "site=1/b"], partitionValues={"site": "1"})
     try_command(cluster, "ingest", table.dataset, table.directory / "site=1", "--replace", "first")
     assert table.read_values() == ([1, 2, 7] if has_other_partition else [1, 2, 3, 4, 5, 7])
+
+
+def test_the_replacement_of_a_batch_of_two_files_is_not_replaced_by_one(cluster, spool):
+    spool.write_file("a.csv", [1, 2])
+    store_file(spool, "b.csv", [3], "--batch-id", "first")
+    spool.write_file("a.csv", [1, 8])
+    spool.run_ingest("--replace", "first", "--batch-id", "second")
+    result = try_command(cluster, "ingest", spool.dataset, spool.write_file("a.csv", [1, 9]), "--replace", "second")
+    assert "would remove all 2 files" in result.stderr
+    assert spool.read_values() == [1, 3, 8]

@@ -194,3 +194,15 @@ def test_a_log_that_grew_across_an_added_column_is_retracted_in_two_parts(cluste
     ingest_text(spool, "log.csv", format_rows([1, 2, 9, 4]), "--store-rewritten")
     ingest_text(spool, "log.csv", format_rows([1, 2, 9, 4, 5]), "--skip-stored")
     assert read_rows(spool, net=True) == [(1, first_rack), (2, first_rack), (4, 7), (5, 7), (9, 7)]
+
+
+def test_a_log_that_grew_across_an_added_column_is_retracted_after_it_was_stored_in_full(cluster):
+    spool, text = Spool(cluster), "n,rack\n1,7\n2,7\n"
+    ingest_text(spool, "log.csv", "n,rack\n1,7\n", "--drop", "rack")
+    add_column(spool, "rack", "i32", 0)
+    ingest_text(spool, "log.csv", text, "--skip-stored")
+    ingest_text(spool, "_first.csv", "n\n1\n", "--retract")
+    ingest_text(spool, "_second.csv", "n,rack\n2,7\n", "--retract")
+    ingest_text(spool, "log.csv", text, "--batch-id", "whole")
+    ingest_text(spool, "_old.csv", text, "--retract")
+    assert read_net_values(spool) == []

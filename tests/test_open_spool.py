@@ -1,9 +1,13 @@
 """Open bugs of the file registry: rows that are stored twice, or not at all."""
 
+import signal
+import time
+
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import test_ingest_checksum
+from support.cluster import wait_until
 from support.commands import try_command
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_checksum import SEED, absorb_words
@@ -99,3 +103,21 @@ def test_a_constructed_file_is_no_repeat_of_an_ingest_without_a_keyed_checksum(u
     receipt = upgraded_cluster.run_json("ingest", "links", path, "--batch-id", "links-0", expected_status=None)
     with raise_as_bug():
         assert not receipt.get("duplicate")
+
+
+@mark_open_bug("the receipt is looked up in the index, which the drop has cleared", is_strict=False)
+def test_a_replacement_that_precedes_a_drop_gets_its_receipt(start_cluster):
+    spool = Spool(cluster := start_cluster(2))
+    spool.write_file("a.csv", [1])
+    spool.run_ingest("--batch-id", "first")
+    spool.write_file("a.csv", [2, 3])
+    process, gate = spool.start_blocked_ingest("operation.before_start", "--replace", "first")
+    process.send_signal(signal.SIGSTOP)
+    time.sleep(2)  # Its pending request ends meanwhile, and otherwise the bug does not show.
+    gate.release_thread()
+    wait_until(lambda: cluster.run_json("dataset", "describe", spool.dataset)["record_count"] == 2, "the commit")
+    cluster.run_command("dataset", "drop", spool.dataset)
+    process.send_signal(signal.SIGCONT)
+    result = cluster.finish_command(process, expected_status=None)
+    with raise_as_bug():
+        assert "nothing is stored" not in result.stdout

@@ -176,3 +176,9 @@ def test_a_rotated_log_is_replaced(cluster):
     result = ingest_mounted_directory(cluster, spool.directory, "--replace", "first")
     assert "still has records" not in result.stderr
     assert spool.read_values() == [1, 3, 9]
+
+
+def test_the_first_part_of_a_log_is_not_replaced_from_another_path(cluster):
+    spool = make_spool(cluster, "grown")
+    spool.write_file("corrected.csv", [1, 9, 3])
+    assert "was stored in parts" in spool.get_error("--replace", "0")

@@ -166,6 +166,10 @@ RegistryEntry make_selection_entry(std::span<const TrackedFile> files, const std
   return {make_selection_key(ingest_id), std::move(selection)};
 }
 
+bool has_selection_entry(const std::string& replaced_id, const RegistryView& registry) {
+  return registry.find_entry(make_selection_key(replaced_id)) != nullptr;
+}
+
 void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,
                           const std::string& replaced_id, const InputOptions& options) {
   const IngestListing* listing = registry.fetch_ingests(replaced_id);
@@ -180,6 +184,11 @@ void check_replaced_files(std::span<const TrackedFile> files, RegistryView& regi
   check_selection_named(files, registry, dataset, replaced_id);
   for (const TrackedFile& file : files) {
     const RegistryMatch* previous = find_path_version(file, registry);
+    // A growth that release 0.4.0 stored does not name the version that it continued.
+    if (const RegistryMatch* similar = registry.find_entry(file.make_first_record_key());
+        previous == nullptr && similar != nullptr && !similar->is_undone &&
+        has_overwritten_parts(similar->version.value()))
+      previous = similar;
     if (previous == nullptr) continue;
     const FileVersion& version = previous->version.value();
     check_input(!version.is_appended || is_retracted(version, registry),

@@ -66,7 +66,7 @@ std::vector<RegistryKey> list_sample_page_keys(const FileVersion& retraction) {
 }
 
 // Exists, in each schema, for a grown file with a TrackedFile::defaulted_prefix, which its version has as
-// `record_count` and `added_column_count`.
+// `record_count` and `added_column_count`. It has no version once the file was stored in full.
 RegistryKey make_defaulted_prefix_key(RecordDigest digest) {
   return hash_key_text(format_text("defaulted prefix {} {}", digest.count, digest.checksum));
 }
@@ -75,7 +75,7 @@ const FileVersion* fetch_defaulted_prefix(RecordDigest digest, RegistryView& reg
   const RegistryKey key = make_defaulted_prefix_key(digest);
   registry.fetch_entries({&key, 1});
   const RegistryMatch* match = registry.find_entry(key);
-  return match == nullptr || match->is_undone ? nullptr : &match->version.value();
+  return match == nullptr || match->is_undone || !match->version ? nullptr : &*match->version;
 }
 
 // Returns the --set options that give the default to the added columns after the first `added_column_count`.
@@ -395,6 +395,15 @@ bool cancels_successor(const TrackedFile& file, const RegistryView& registry) {
   return false;
 }
 
+void fetch_defaulted_prefixes(std::span<const TrackedFile> files, RegistryView& registry) {
+  std::vector<RegistryKey> keys;
+  for (const TrackedFile& file : files) {
+    for (uint32_t count = 0; !file.earlier_records.empty() && count <= file.records.added_column_count; ++count)
+      keys.push_back(make_defaulted_prefix_key({file.get_records(count).count, file.get_records(count).checksum}));
+  }
+  registry.fetch_entries(keys);
+}
+
 void find_defaulted_prefix(TrackedFile& file, const FileVersion& version, RegistryView& registry,
                            const InputOptions& options) {
   if (file.earlier_records.empty()) return;
@@ -442,10 +451,13 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
   for (const TrackedFile& file : files) {
     for (uint32_t count = 0; count <= file.records.added_column_count; ++count) {
       const FileRecords& records = file.get_records(count);
+      const RegistryKey prefix_key = make_defaulted_prefix_key({records.count, records.checksum});
       if (const auto& prefix = file.defaulted_prefix) {
         entries.push_back(
-            {make_defaulted_prefix_key({records.count, records.checksum}),
+            {prefix_key,
              FileVersion{.added_column_count = prefix->second, .record_count = prefix->first, .ingest_id = ingest_id}});
+      } else if (registry.find_entry(prefix_key) != nullptr) {
+        entries.push_back({.key = prefix_key});
       }
       std::set<RecordDigest> stored_digests;
       for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(records.make_version(), registry)) {

@@ -79,6 +79,8 @@ class RetractionIndex {
 // Returns whether `file` cancels the next version of a retracted file, and so continues no earlier retraction.
 bool cancels_successor(const TrackedFile& file, const RegistryView& registry);
 
+// Fetches the entries that list_retraction_entries ends if `files` are stored in full.
+void fetch_defaulted_prefixes(std::span<const TrackedFile> files, RegistryView& registry);
 // Sets `defaulted_prefix` of a `file` whose first records are omitted, since they are those of `version`.
 void find_defaulted_prefix(TrackedFile& file, const FileVersion& version, RegistryView& registry,
                            const InputOptions& options);

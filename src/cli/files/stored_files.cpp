@@ -35,6 +35,7 @@ void find_predecessor_retractions(std::span<TrackedFile> files, RegistryView& re
       for (const auto& [version, is_undone] : list_predecessors(file, registry)) versions.push_back(version.value());
     }
     fetch_retractions(versions, registry);
+    fetch_defaulted_prefixes(chunk, registry);
   }
   for (TrackedFile& file : files) {
     file.predecessor_retraction_ids.clear();
@@ -278,7 +279,8 @@ bool is_content_stored(const TrackedFile& file, const RegistryView& registry) {
 
 // A release before feature version 7, which stores no `host_hash`, may have read other values from the same bytes.
 // Requires that no file has the bytes of such a version from any of their paths, as it has after a rotation.
-void check_readings_unchanged(std::span<const TrackedFile> files, const RegistryView& registry) {
+void check_readings_unchanged(std::span<const TrackedFile> files, const RegistryView& registry,
+                              const InputOptions& options) {
   std::map<uint64_t, const FileVersion*> versions;  // By `sample_hash`.
   for (const TrackedFile& file : files) {
     const RegistryMatch* match = find_path_version(file, registry);
@@ -294,9 +296,11 @@ void check_readings_unchanged(std::span<const TrackedFile> files, const Registry
     const FileVersion& version = *entry->second;
     const FileRecords& records = file.get_records(version.added_column_count);
     // The hash omits the middle of a large file, which may have been edited.
-    const bool is_same_file = version.size == file.status->size &&
-                              (version.status_hash == file.status->hash || version.size <= 2 * kFileSampleBytes ||
-                               version.first_record_checksum != records.first_checksum);
+    const bool has_same_bytes =
+        version.size == file.status->size &&
+        (version.size <= 2 * kFileSampleBytes || version.first_record_checksum != records.first_checksum);
+    // With --set, the same bytes can be written again for other records.
+    const bool is_same_file = version.status_hash == file.status->hash || (has_same_bytes && options.constants.empty());
     check_input(!is_same_file || version.checksum == records.checksum,
                 "{} has the bytes that {} stored, but is now read with other values, so nothing is stored; {}, pass a "
                 "new --batch-id with --replace to correct it, or only a new --batch-id to store it twice",
@@ -485,7 +489,7 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
   check_retractions_match_schema(files, registry, options.schema.value());
   find_predecessor_retractions(files, registry);
   fetch_removed_histories(files, registry);
-  check_readings_unchanged(files, registry);
+  check_readings_unchanged(files, registry, options);
   find_stored_records(files, registry, options, thread_count, skipped.notes);
   return skipped;
 }
@@ -496,7 +500,7 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
   check_retractions_match_schema(files, registry, options.schema.value());
   find_predecessor_retractions(files, registry);
   fetch_removed_histories(files, registry);
-  check_readings_unchanged(files, registry);
+  check_readings_unchanged(files, registry, options);
   exempt_initial_versions(files, registry);
   const std::set<const TrackedFile*> reinserted_files = find_files_with_stored_sources(files, registry, options);
   std::vector<const TrackedFile*> new_files;

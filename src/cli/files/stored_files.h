@@ -30,7 +30,7 @@ void check_batch_not_forgotten(std::span<TrackedFile> files, RegistryView& regis
 void find_repeated_versions(std::span<TrackedFile> files, const RegistryView& registry, const InputOptions& options);
 
 // Returns the entries for the ingest of `files`, which one of the functions above has compared with `registry`.
-// `is_selection` says that remove_stored_files, and not the user, chose them.
+// `is_selection` says that remove_stored_files, and not the user, chose them or the files that they replace.
 std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const RegistryView& registry,
                                             const std::string& ingest_id, bool is_selection);
 

@@ -2,9 +2,11 @@
 
 #include "base/hash.h"
 #include "cli/files/file_comparison.h"
+#include "cli/files/ingest_digests.h"
 #include "cli/files/live_versions.h"
 #include "cli/files/retractions.h"
 #include "cli/files/version_history.h"
+#include "record/earlier_schema_view.h"
 
 namespace tercet {
 namespace {
@@ -134,29 +136,80 @@ class SourceComparison {
   uint64_t pending_count_ = 0;  // Of the files and checksums in `parts_`.
 };
 
+// Removes the `sources` whose first record is also in a current file of the table of `file`, other than `new_paths`.
+// Such a record recurs, as a link does in each day's partition.
+void remove_recurring_sources(std::vector<FileVersion>& sources, const TrackedFile& file,
+                              const std::set<std::string>& new_paths, const InputOptions& options) {
+  for (const std::string& path : file.input.table_version->file_paths | std::views::reverse) {
+    if (sources.empty()) return;
+    if (new_paths.contains(path)) continue;
+    InputFile input = file.input;
+    input.path = input.canonical_path = path;
+    TrackedFile current_file(std::move(input), file.is_retraction());
+    if (!current_file.status) continue;
+    current_file.input.size = current_file.status->size;
+    DigestingReader(options, {&current_file, 1}).read_new_records(1, [&](Block& block) {
+      std::map<uint32_t, std::vector<uint64_t>> checksums;  // By added_column_count.
+      std::erase_if(sources, [&](const FileVersion& source) {
+        const auto [entry, is_new] = checksums.try_emplace(source.added_column_count);
+        const size_t word_count = file.get_records(source.added_column_count).word_count;
+        EarlierSchemaView view(block, word_count);
+        if (is_new) std::ranges::sort(entry->second = list_keyed_checksums(view, word_count, options.checksum_key));
+        return std::ranges::binary_search(entry->second, source.first_record_checksum);
+      });
+      return BlockChecksums();
+    });
+  }
+}
+
+// Returns those of the ascending `checksums` that a record of `file` has, in any of its schemas.
+std::set<uint64_t> find_checksums(const TrackedFile& file, std::span<const uint64_t> checksums,
+                                  const InputOptions& options) {
+  std::set<uint64_t> found_checksums;
+  const auto is_listed = [&](uint64_t checksum) { return std::ranges::binary_search(checksums, checksum); };
+  for (uint32_t count = 0; !checksums.empty() && count <= file.records.added_column_count; ++count)
+    found_checksums.merge(select_checksums(file.make_view(count), file.records.count, options, is_listed));
+  return found_checksums;
+}
+
+// Returns the ascending first records of the live files that have left the table of `new_files`, and that are in those.
+std::vector<uint64_t> list_reloaded_records(std::span<const TrackedFile* const> new_files, RegistryView& registry,
+                                            const InputOptions& options) {
+  std::set<uint64_t> checksums;
+  std::set<std::string> new_paths;
+  for (const TrackedFile* file : new_files) {
+    checksums.merge(find_checksums(*file, registry.fetch_first_records(), options));
+    new_paths.insert(file->input.canonical_path);
+  }
+  const TrackedFile& file = *new_files.front();
+  std::vector<FileVersion> sources =
+      fetch_versions_starting_with(std::vector(std::from_range, checksums), file, registry);
+  const std::string directory = Path(file.input.table_directory) / "";
+  std::erase_if(sources, [&](const FileVersion& source) {
+    return !source.path.starts_with(directory) || file.input.table_version->file_paths.contains(source.path);
+  });
+  fetch_histories(sources, file, registry);
+  std::erase_if(sources, [&](const FileVersion& source) { return count_live_duplicates(source, file, registry) <= 0; });
+  remove_recurring_sources(sources, file, new_paths, options);
+  std::vector records(std::from_range, sources | std::views::transform(&FileVersion::first_record_checksum));
+  std::ranges::sort(records);
+  return records;
+}
+
 // Adds the `files` that have the first record of a stored file which has left their table. This needs no commit of the
 // log, and compares records instead of the table's columns, of which the dataset may lack some.
 void find_reloaded_files(std::span<const TrackedFile> files, RegistryView& registry, const InputOptions& options,
                          std::set<const TrackedFile*>& matching_files) {
+  std::map<std::string, std::vector<const TrackedFile*>> tables;  // The new files, by `table_directory`.
   for (const TrackedFile& file : files) {
-    const InputFile& input = file.input;
-    if (input.table_version == nullptr || file.records.count == 0 || matching_files.contains(&file) ||
-        find_path_version(file, registry) != nullptr)
-      continue;
-    const std::span<const uint64_t> first_records = registry.fetch_first_records();
-    const auto is_first_record = [&](uint64_t checksum) { return std::ranges::binary_search(first_records, checksum); };
-    std::vector<uint64_t> checksums;
-    for (uint32_t count = 0; count <= file.records.added_column_count; ++count)
-      checksums.append_range(select_checksums(file.make_view(count), file.records.count, options, is_first_record));
-    std::vector<FileVersion> sources = fetch_versions_starting_with(checksums, file, registry);
-    std::erase_if(sources, [&](const FileVersion& source) {
-      return !source.path.starts_with((Path(input.table_directory) / "").native()) ||
-             input.table_version->file_paths.contains(source.path);
-    });
-    fetch_histories(sources, file, registry);
-    if (std::ranges::any_of(
-            sources, [&](const FileVersion& source) { return count_live_duplicates(source, file, registry) > 0; }))
-      matching_files.insert(&file);
+    if (file.input.table_version != nullptr && file.records.count > 0 && find_path_version(file, registry) == nullptr)
+      tables[file.input.table_directory].push_back(&file);
+  }
+  for (const std::vector<const TrackedFile*>& new_files : tables | std::views::values) {
+    const std::vector<uint64_t> records = list_reloaded_records(new_files, registry, options);
+    for (const TrackedFile* file : new_files) {
+      if (!find_checksums(*file, records, options).empty()) matching_files.insert(file);
+    }
   }
 }
 
