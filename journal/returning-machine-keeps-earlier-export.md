@@ -28,12 +28,11 @@ A directory that has an assembly of the reported or a later publication is kept,
 
 The exporter also [asks a witness](returning-exporter-deletes-restored-export.md) whether the later export still exists.
 
-**Open.** Only etcd has the records, so `cluster recover` forgets them, and a machine that returns afterwards keeps its export until `batch repair` (TR3, found by the recovery tester, a model).
-The fix that is left to try stores them in the catalog, as the list of batch archives is. `a_missed_publication_survives_a_recovery` is expected to fail.
+The records were first etcd keys, which `cluster recover` forgot (TR3, found by the recovery tester, a model). They are now in the catalog, which the workers' commit records restore.
 
 **What no fix can cover.** From the machine's return until its exporter reaches the leader, the machine's state equals that of one that has missed nothing.
 
-**Cost.** The etcd keys `exports/missed/` (feature version 7, at most 4 MiB of the leader's memory), one route, two RPC methods, and one request per exporter every 2 s. A returned machine's copy of a repaired
+**Cost.** A catalog change and field (feature version 7, at most 4 MiB of records), one route, two RPC methods, and one request per exporter every 2 s. A returned machine's copy of a repaired
 part no longer serves a second repair.
 
 **Test.** `tests/test_missed_publications.py`.

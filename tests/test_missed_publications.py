@@ -3,6 +3,7 @@
 import contextlib
 import io
 import os
+import re
 import shutil
 import urllib.parse
 
@@ -10,10 +11,9 @@ import pyarrow.parquet as pq
 import pytest
 import test_export_remedies
 from support.cluster import wait_until
-from support.etcd import EtcdHistory, encode_text
+from support.commands import read_log
 from support.exports import MANIFEST_NAME
 from support.failpoint_gate import FailpointGate
-from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from support.roles import call_http, create_role_client, list_audit_events
 from test_export_absent_exporters import RestartableExporter
 from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
@@ -28,13 +28,12 @@ def list_entries(directory):
     return sorted(path.name for path in directory.iterdir())
 
 
-def list_missed_keys(cluster):
-    request = {"key": encode_text("value/exports/missed/"), "range_end": encode_text("value/exports/missed0")}
-    return EtcdHistory(cluster).call_until_answered("metadata-0", "kv/range", request | {"keys_only": True}).get("kvs")
+def count_missed_publications(cluster):
+    return int([0, *re.findall(r"event=missed_publications_changed count=(\d+)\n", read_log(cluster))][-1])
 
 
 def wait_for_confirmations(cluster):
-    wait_until(lambda: not list_missed_keys(cluster), "the exporters have confirmed all publications")
+    wait_until(lambda: count_missed_publications(cluster) == 0, "the exporters have confirmed all publications")
 
 
 def read_all_values(root, name):
@@ -278,7 +277,7 @@ def test_one_token_does_not_evict_the_report_of_another(local_night):
     reader, machines = create_role_client(cluster, "read"), [f"absent-{index}" for index in range(3000)]
     for index in range(20):
         assert report_publication(reader, cluster, f"/{index}", machines) == 200
-    assert len(list_missed_keys(cluster)) < 20
+    assert 0 < count_missed_publications(cluster) < 20
     exporter.start_process()
     wait_until(lambda: not list_entries(exporter.directory / "output/sorted"), "the old export is removed")
 
@@ -295,10 +294,10 @@ def test_a_machine_drops_the_exports_of_many_jobs(local_night):
     wait_for_confirmations(cluster)
 
 
-@mark_open_bug("only etcd has the missed publications")
 def test_a_missed_publication_survives_a_recovery(local_night):
     cluster, night = local_night.cluster, local_night
     exporter = miss_publication(night)
+    night.ingest_values([len(night.values)])  # Its receipt shows that the workers have the earlier commit records.
     for process_id in ("coordinator-0", "metadata-0"):
         cluster.kill_process(process_id)
     for process_id in ("metadata-0", "coordinator-0"):
@@ -306,5 +305,4 @@ def test_a_missed_publication_survives_a_recovery(local_night):
         cluster.run_command("cluster", "start", process_id, expected_status=None)
     cluster.run_command("cluster", "recover")
     exporter.start_process()
-    with raise_as_bug():
-        assert poll_until(lambda: not list_entries(exporter.directory / "output/sorted"), 10)
+    wait_until(lambda: not list_entries(exporter.directory / "output/sorted"), "the old export is removed", 60)

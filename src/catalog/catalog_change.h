@@ -226,6 +226,12 @@ struct SetExpiredTimes {
   std::string dataset;
   TimeMaxima times;
 };
+// Stores, replaces or removes an encoded MissedPublicationRecord; see missed_publications.h.
+struct SetMissedPublication {
+  static constexpr FeatureVersion kSinceVersion = 7;
+  uint64_t key = 0;
+  Bytes record;  // Empty to remove it.
+};
 
 // The order of the alternatives is part of the stored format.
 using CatalogChange =
@@ -233,6 +239,6 @@ using CatalogChange =
                  PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput, StorageSettings, SetRecorders,
                  CopysetTable, RenameOutput, OperationReceipt, RegisterWorker, RemoveWorker, SetRetentionTime,
                  StartSequence, RaiseFeatureVersion, WriteRegistry, SetSortKey, AddColumn, SetTable, SetChecksumKey,
-                 SetRequestTime, SetToken, SetBatchArchive, SetExpiredTimes>;
+                 SetRequestTime, SetToken, SetBatchArchive, SetExpiredTimes, SetMissedPublication>;
 
 }  // namespace tercet

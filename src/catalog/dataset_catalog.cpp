@@ -164,6 +164,11 @@ struct ChangeApplier {
     catalog.tokens[change.name] = change.token;
   }
 
+  void operator()(const SetMissedPublication& change) const {
+    catalog.missed_publications.erase(change.key);
+    if (!change.record.empty()) catalog.missed_publications.emplace(change.key, change.record);
+  }
+
   void operator()(const SetBatchArchive& change) const {
     auto& archives = catalog.batch_archives;
     const auto previous = std::ranges::equal_range(archives, change.batch_id_hash, {}, &SetBatchArchive::batch_id_hash);
@@ -303,8 +308,9 @@ DatasetCatalog take_checkpoint(ByteSpan& stream) {
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kCorrupt || version != SetBatchArchive::kSinceVersion) throw;
   }
-  // Builds of that version from before its release end without `batch_archives`.
+  // Builds of that version from before its release end without `batch_archives` and `missed_publications`.
   body.append_range(encode_message(std::vector<SetBatchArchive>()));
+  body.append_range(encode_message(std::map<uint64_t, Bytes>()));
   return decode_for_version<DatasetCatalog>(body, version);
 }
 

@@ -41,7 +41,8 @@ struct DatasetCatalog {
   std::vector<SetRequestTime> request_times;  // The latest ones, oldest first.
   std::map<std::string, StoredToken> tokens;  // By name.
   SinceVersion<7> since_version_7;
-  std::vector<SetBatchArchive> batch_archives;  // By ascending batch_id_hash.
+  std::vector<SetBatchArchive> batch_archives;    // By ascending batch_id_hash.
+  std::map<uint64_t, Bytes> missed_publications;  // By SetMissedPublication::key.
 
   // Returns the body of the commit record of `change`. Throws kConflict if it needs a higher `feature_version`.
   Bytes encode_change(const CatalogChange& change) const;

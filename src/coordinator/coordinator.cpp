@@ -84,7 +84,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   start_summary_audits(batches);
   add_summary_routes(http_server, services);
   add_batch_routes(http_server, batches);
-  MissedPublicationTable missed_publications(config, store, http_server, rpc_server);
+  MissedPublicationTable missed_publications(config, storage, http_server, rpc_server);
   add_device_name_routes(http_server, batches);
   add_cluster_route(http_server, config, services);
   leader_batches = &batches;

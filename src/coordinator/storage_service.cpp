@@ -235,6 +235,24 @@ DiskSpaceLedger& StorageService::get_disk_space() { return state_->disk_space; }
 
 ArchiveStore& StorageService::get_archives() { return state_->archives; }
 
+std::optional<std::map<uint64_t, Bytes>> StorageService::read_missed_publications(std::optional<uint64_t>& generation) {
+  const Lock lock = state_->catalog.acquire_lock();
+  const DatasetCatalog& catalog = state_->catalog.get_catalog();
+  if (generation == catalog.position.generation) return std::nullopt;
+  std::map<uint64_t, Bytes> records = catalog.missed_publications;
+  generation = catalog.position.generation;
+  return records;
+}
+
+void StorageService::write_missed_publications(uint64_t generation, const std::map<uint64_t, Bytes>& records) {
+  CatalogService& catalog = state_->catalog;
+  Lock lock = catalog.lock_for_serving();
+  if (catalog.get_catalog().position.generation != generation)
+    throw Error(ErrorCode::kUnavailable, "the catalog was recovered during the request");
+  for (const auto& [key, record] : records) catalog.append_change(SetMissedPublication{key, record});
+  catalog.wait_until_durable(lock);
+}
+
 void StorageService::delete_surplus_copies(const std::function<bool(GroupId, WorkerId)>& is_scanned) {
   const Lock lock = state_->catalog.acquire_lock();
   if (state_->catalog.is_serving()) state_->planner.delete_surplus_copies(is_scanned);

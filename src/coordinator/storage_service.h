@@ -44,6 +44,10 @@ class StorageService {
 
   DiskSpaceLedger& get_disk_space();
   ArchiveStore& get_archives();
+  // Returns the catalog's records, unless it still has `generation`, which `cluster recover` raises. Updates that.
+  std::optional<std::map<uint64_t, Bytes>> read_missed_publications(std::optional<uint64_t>& generation);
+  // An empty record removes its key. Throws kUnavailable unless the catalog has `generation`.
+  void write_missed_publications(uint64_t generation, const std::map<uint64_t, Bytes>& records);
 
   // The methods of this block never wait for etcd or the network.
   // Returns, for each group, the workers believed to hold an intact copy, whether up or down. It omits surplus copies.

@@ -1,9 +1,12 @@
 #include "coordinator/output/missed_publications.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
 #include "base/hash.h"
+#include "base/parallel.h"
 #include "base/stored_record.h"
 #include "coordinator/status_routes.h"
 #include "planning/job.h"
@@ -12,10 +15,10 @@
 namespace tercet {
 namespace {
 
-constexpr const char* kKeyPrefix = "exports/missed/";
+constexpr Duration kRecoveryCheckInterval = 1s;
 // Holds 400 directories that 75 machines have missed, or 5,000 that one has.
 constexpr size_t kMaxTableBytes = 4 * kMiB;
-// Bounds a response, and the transaction that confirms it.
+// Bounds a response, and its confirmation.
 constexpr size_t kPageRecordCount = 64;
 
 uint64_t get_record_key(const MissedPublication& publication) {
@@ -42,12 +45,19 @@ std::vector<std::string> list_witness_addresses(const ProcessConfig& config, std
 
 }  // namespace
 
-MissedPublicationTable::MissedPublicationTable(const ProcessConfig& config, MetadataStore& store,
+MissedPublicationTable::MissedPublicationTable(const ProcessConfig& config, StorageService& storage,
                                                HttpServer& http_server, RpcServer& rpc_server)
-    : store_(store) {
-  store.read_prefix(kKeyPrefix, [&](const std::string&, const Bytes& value) {
-    const auto record = decode_stored_record<MissedPublicationRecord>(value);
-    apply_record(get_record_key(record.publication), record);
+    : storage_(storage) {
+  load_records();
+  load_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    while (sleep_unless_stopped(kRecoveryCheckInterval, stop_token)) {
+      try {
+        const std::scoped_lock lock(write_mutex_);
+        load_records();
+      } catch (const std::exception& exception) {
+        spdlog::warn("missed_publications_not_loaded error={:?}", std::string_view(exception.what()));
+      }
+    }
   });
   // The directory is a query parameter, since JSON cannot hold a name that is not UTF-8.
   http_server.add_json_route(
@@ -81,6 +91,7 @@ MissedPublicationTable::MissedPublicationTable(const ProcessConfig& config, Meta
 
 void MissedPublicationTable::add_publication(const MissedPublication& publication, std::set<std::string> machines) {
   const std::scoped_lock lock(write_mutex_);
+  load_records();
   const uint64_t key = get_record_key(publication);
   MissedPublicationRecord record{publication};
   if (const auto entry = records_.find(key); entry != records_.end()) machines.insert_range(entry->second.machines);
@@ -101,6 +112,7 @@ void MissedPublicationTable::evict_records() {
       return std::pair(publication.owner != owner->first, publication.publication_number);
     });
     owner->second -= estimate_record_bytes(oldest->second);
+    spdlog::warn("missed_publication_evicted directory={:?}", oldest->second.publication.directory);
     write_records({{oldest->first, {}}});
   }
 }
@@ -131,18 +143,23 @@ ListMissedPublicationsRequest::Response MissedPublicationTable::list_publication
   return response;
 }
 
+void MissedPublicationTable::load_records() {
+  std::optional<uint64_t> generation = generation_;
+  const auto encoded_records = storage_.read_missed_publications(generation);
+  if (!encoded_records) return;
+  while (!records_.empty()) apply_record(records_.begin()->first, {});
+  for (const auto& [key, bytes] : *encoded_records)
+    apply_record(key, decode_stored_record<MissedPublicationRecord>(bytes));
+  generation_ = generation;
+}
+
 void MissedPublicationTable::write_records(const Records& changes) {
-  WriteBatch writes;
-  for (const auto& [key, record] : changes) {
-    const std::string etcd_key = format_text("{}{:016x}", kKeyPrefix, key);
-    if (record.machines.empty()) {
-      writes.deleted_keys.push_back(etcd_key);
-    } else {
-      writes.puts.emplace_back(etcd_key, encode_stored_record(record));
-    }
-  }
-  store_.commit_writes(writes);
+  std::map<uint64_t, Bytes> encoded_records;
+  for (const auto& [key, record] : changes)
+    encoded_records[key] = record.machines.empty() ? Bytes() : encode_stored_record(record);
+  storage_.write_missed_publications(generation_.value(), encoded_records);
   for (const auto& [key, record] : changes) apply_record(key, record);
+  spdlog::info("missed_publications_changed count={}", records_.size());
 }
 
 void MissedPublicationTable::apply_record(uint64_t key, const MissedPublicationRecord& record) {
