@@ -245,7 +245,8 @@ TEST(DatasetCatalogTest, ACheckpointOfVersion7WithoutBatchArchivesIsRead) {
   History history;
   history.commit_segment(1);
   Bytes body = encode_for_version(history.catalog, 7);
-  body.resize(body.size() - encode_message(history.catalog.batch_archives).size());
+  body.resize(body.size() - encode_message(history.catalog.batch_archives).size() -
+              encode_message(history.catalog.missed_publications).size());
   Bytes checkpoint;
   append_commit_record(checkpoint, history.catalog.position, compress_message(body), 7);
   EXPECT_EQ(encode_message(replay_history(checkpoint)), encode_message(history.catalog));
