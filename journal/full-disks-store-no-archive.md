@@ -6,8 +6,9 @@
 
 **Cause.** An archive of a few KiB was refused like an ingest.
 
-**Fix.** It may use half of the reserve, as a rewrite may. The other half stays for commit records.
+**Failed attempt.** Commit 742b74a9 let archives use half of the reserve. Short jobs then took the space of a running expiry, 4 KiB each, and it failed in
+`an_expiry_on_full_disks_finishes_beside_short_jobs`. An expiry is the remedy for full disks, so that is undone.
 
-**Cost.** An expiry on full disks has that much less space.
+**Open.** The archives are written once the disks have space. Until then, a recovery loses those batches, and counts them.
 
-**Test.** `test_batch_recovery.py`: `an_archive_uses_the_reserve`, which failed without the fix.
+**Tests.** `test_batch_recovery.py`: `a_batch_is_archived_once_the_disks_have_space`, and the expected failure `a_batch_on_full_disks_is_archived`.

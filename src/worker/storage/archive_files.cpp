@@ -27,7 +27,7 @@ void write_chunk(const DiskSet& disks, const WriteArchiveRequest& request) {
     std::error_code error;
     fs::remove(path, error);
   });
-  if (request.offset == 0) disk.store.check_free_space(request.size, /*may_use_reserve=*/true);
+  if (request.offset == 0) disk.store.check_free_space(request.size);
   File file(path, O_WRONLY | (request.offset == 0 ? O_CREAT : 0));
   file.write_with_writeback(request.offset, request.chunk);
   if (request.offset + request.chunk.size() < request.size) return;
