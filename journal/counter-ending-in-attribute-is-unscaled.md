@@ -12,6 +12,6 @@ The measure words include frames, bit units and rates. An unknown column fails a
 
 **Failed attempt.** The first fix covered only numbered attributes, and left `retransmits_port` unscaled. Now the words of names such as `backend_port` are listed.
 
-**Cost.** Names such as `gateway_port` need `--no-scale-column`.
+**Cost.** Names such as `billing_port` need `--no-scale-column`.
 
 **Test.** `column_names` and `unknown_role` in `tests/test_ingest_sampling.py`.

@@ -5,6 +5,8 @@ of dashes, and so a component. Any table of strings gained a record.
 
 **Cause.** Only `-` and `--` were known, as absent devices.
 
-**Fix.** An unquoted row in which each value has only dashes, at least as many as its name has characters, is skipped and counted as `underline`.
+**Fix.** Directly below a header, also a repeated one, an unquoted row in which each value has only dashes, at least as many as its name has characters, is skipped and counted as `underline`.
 
-**Test.** The last two of `tests/test_ingest_readings.py`.
+The first fix skipped such a row anywhere in the file, where it can be a record.
+
+**Test.** `underline` in `tests/test_ingest_readings.py`.

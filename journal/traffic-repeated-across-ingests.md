@@ -13,15 +13,13 @@ again, since frequent small ingests would make a long one repeat its upload with
 
 **Bugs of the first fix**, found by a tester of the readers (a model). Rows with a negative `sign` did not remove their connection. After
 `add-column duration_ms`, a row conflicted with its own sample, which had its counters in place of a duration. The samples of 1,000 days
-exceeded a leader of 32 MiB, so an ingest now compares its latest 256 days.
+exceeded a leader of 32 MiB, so an ingest now compares its latest 256 days. The samples also filled such a leader's catalog,
+whose buffer was flushed by entry count. It is now flushed at 32 KiB of large entries too, and their size counts when a shard is split.
 
 **Rejected.** Remembering only that the dataset has both reporters refuses every ordinary Google log, which has `DEST` for inbound traffic.
 
 **Still open.** Repeated connections that are all outside the sample. An exact comparison needs about 16 bytes for every connection, for as long
 as the records live, and the registry never forgets an entry. What 0.4.0 stored is not remembered.
-
-The samples also stay in the leader's buffer, which is flushed by entry count, so a leader of 32 MiB refuses ingests once about 1,000 days of
-full samples are buffered. Flushing by size is left to try; `test_the_traffic_samples_of_ten_datasets_fit_a_small_leader` is an expected failure.
 
 **Cost.** 4 KiB of registry for each day and log, rewritten by an ingest that changes it. After a deletion, an expiry, the retraction of Suricata events, or the undo of
 several batches that share an hour or a connection, the other report needs `--store-type`.

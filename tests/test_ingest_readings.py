@@ -294,6 +294,13 @@ def test_the_underline_of_a_header_is_no_record(text, expected_rows):
 
 def test_dashes_that_underline_no_header_are_values():
     assert read_rows('host,site\n-,---\n"----","----"\nweb,paris\n') == ["-,---", "----,----", "web,paris"]
+    assert read_rows("host,site\nweb,paris\n----,----\n") == ["web,paris", "----,----"]
+
+
+@pytest.mark.parametrize("padding_size", range(0, 30, 10))
+def test_an_underline_stays_with_its_header_at_the_end_of_a_chunk(padding_size):
+    table = "host,site\n----,----\nweb,paris\n"
+    assert preview_input(table + "\n" * padding_size + table * 60_000, "--header")["record_count"] == 60_001
 
 
 def test_the_date_order_applies_to_dates_without_a_year():

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
 import pytest
+from support.cluster import wait_until
 from support.commands import sum_column, try_command, write_text
 from support.dry_run import read_error
 from test_ingest_misreads import format_lines
@@ -158,6 +159,19 @@ def test_the_samples_of_many_days_fit_a_small_leader(start_cluster):
     cluster = start_cluster(2, options=["--coordinator-memory", "32MiB"])
     rows = (ZEEK_ROW | {"uid": f"C{index}", "ts": START_SECONDS - 675 * index} for index in range(128_000))
     ingest_text(cluster, "flows", format_lines(*rows))
+
+
+def test_the_samples_of_ten_datasets_leave_a_small_leaders_catalog(start_cluster):
+    cluster = start_cluster(2, options=["--coordinator-memory", "32MiB"])
+    rows = [ZEEK_ROW | {"uid": f"C{index}", "ts": START_SECONDS - 675 * index} for index in range(128 * 255)]
+    path = write_text(cluster, format_lines(*rows), ".log")
+    for index in range(10):
+        # The leader flushes the samples in the background.
+        wait_until(
+            lambda name=f"sensor_{index}": try_command(cluster, "ingest", name, path).returncode == 0, "the ingest"
+        )
+    result = try_ingest(cluster, "sensor_0", format_lines(rows[1000] | RUNNING_FIELDS))
+    assert result.returncode == 2 and "an earlier ingest" in result.stderr
 
 
 def format_nfdump_rows(*rows):

@@ -130,6 +130,7 @@ def test_column_names_decide_what_is_scaled(preview_files):
     attributes = ["mtu_bytes", "max_packet_bytes", "L4_SRC_PORT", "customer_id", "SrcAS", "iface_in", "tcpflags"]
     attributes += ["MPLS_LABEL_1", "outer_vlan1", "dot1q_vlan2", "src_port2", "customer_id2", "frame_type"]
     attributes += ["backend_port", "postNAPTSourceTransportPort", "ipClassOfService", "ingressPhysicalInterface"]
+    attributes += ["ipv4_tos", "switch_port", "geo_asn"]
     row = dict.fromkeys(counters + attributes, 3) | {"sampling_rate": 100}
     assert preview_files(format_csv(row), APPLY)["records"] == [row | dict.fromkeys(counters, 300) | {"sign": 1}]
 
@@ -196,17 +197,17 @@ def test_a_synonym_of_the_rate_needs_an_option(preview_files, encode, name):
 
 
 @ENCODERS
-def test_a_collectors_file_with_only_multiples_of_its_rates_needs_an_option(preview_files, encode):
-    rows = [
-        GOFLOW2_FLOW | {"packets": 2 * rate, "bytes": 90 * rate, "sampling_rate": rate} for rate in (100, 10_000, 1)
-    ]
-    message = preview_files(encode(*rows), is_refused=True)
+def test_multiples_of_the_rate_need_an_option_only_in_a_file_with_an_exports_fields(preview_files, encode):
+    rows = [GOFLOW2_FLOW | {"packets": 2 * rate, "bytes": 90 * rate, "sampling_rate": rate} for rate in (100, 2, 1)]
+    assert list_values(preview_files(encode(*rows))) == [900_000, 360, 90]
+    schema = {"time_received_ns": "timestamp", "src_addr": "ip", "dst_addr": "ip"}
+    schema |= dict.fromkeys(["packets", "bytes", "sampling_rate"], "u64")
+    message = preview_files(encode(*rows), schema=schema, is_refused=True)
     assert APPLY in message and "--no-sampling-rate" in message
-    assert list_values(preview_files(encode(*rows), "--no-sampling-rate")) == [9000, 900_000, 90]
-    assert list_values(preview_files(encode(*rows), APPLY)) == [900_000, 9 * 10**9, 90]
-    assert list_values(preview_files(encode(*rows, GOFLOW2_FLOW | {"bytes": 100}))) == [900_000, 9 * 10**9, 90, 10_000]
-    assert list_values(preview_files(encode(rows[0], rows[2]))) == [900_000, 90]
-    assert list_values(preview_files(encode(omit_keys(GOFLOW2_FLOW, "packets") | {"bytes": 1500}))) == [150_000]
+    assert list_values(preview_files(encode(*rows), "--no-sampling-rate", schema=schema)) == [9000, 180, 90]
+    assert list_values(preview_files(encode(*rows), APPLY, schema=schema)) == [900_000, 360, 90]
+    content = encode(*rows, GOFLOW2_FLOW | {"bytes": 100})
+    assert list_values(preview_files(content, schema=schema)) == [900_000, 360, 90, 10_000]
 
 
 def test_a_converted_export_is_not_scaled_again(start_cluster, tmp_path):

@@ -81,7 +81,7 @@ def test_a_rate_under_an_unknown_name_is_applied_or_refused(cluster, dataset):
 
 
 @mark_open_bug("the row equals a collector's one sampled packet of 1,500 bytes")
-def test_a_converted_export_without_packets_is_not_scaled_again_in_another_schema(cluster, dataset):
+def test_a_converted_export_is_not_scaled_again_in_another_schema(cluster, dataset):
     check_refusal_or_bytes(cluster, dataset, [format_lines(GOFLOW_ROW | {"bytes": 1500, "sampling_rate": 100})], 1500)
 
 
@@ -103,14 +103,3 @@ def test_a_truncated_text_file_is_refused(cut_bytes):
     document = preview_input("n\n1500\n2500\n3500\n"[:-cut_bytes])
     with raise_as_bug():
         assert "error" in document or [record["n"] for record in document["records"]] == [1500, 2500, 3500]
-
-
-@mark_open_bug("the index's buffer is flushed by its entry count, and a sample has 4 KiB")
-def test_the_traffic_samples_of_ten_datasets_fit_a_small_leader(start_cluster):
-    cluster = start_cluster(2, options=["--coordinator-memory", "32MiB"])
-    times = [ZEEK_ROW["ts"] - 675 * index for index in range(128 * 256)]
-    path = write_text(cluster, format_lines(*(ZEEK_ROW | {"uid": f"C{time}", "ts": time} for time in times)), ".log")
-    statuses = [try_command(cluster, "ingest", f"sensor_{index}", path).returncode for index in range(10)]
-    assert statuses[0] == 0
-    with raise_as_bug():
-        assert statuses == [0] * 10

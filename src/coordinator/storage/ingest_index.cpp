@@ -28,6 +28,7 @@ constexpr Duration kMaxSourceDuration = 250ms;
 constexpr uint64_t kBuffersPerShard = 6;
 constexpr uint64_t kShardsPerBuffer = 128;
 constexpr uint64_t kFlushBytesPerEntry = kKiB;  // Of one shard, decoded, merged and encoded.
+constexpr uint64_t kMaxBufferedLargeEntryBytes = 32 * kKiB;
 // The file registry adds shards for ever, so the buffer stops growing at this many.
 constexpr size_t kMaxBufferedShardCount = 2048;
 // Of the ingests that stored one file again and again, a shard keeps the latest. A hash with this many entries
@@ -38,6 +39,20 @@ bool is_flush_due(const IngestHistory& ingests, const StorageSettings& settings)
   const uint64_t limit = settings.index_buffer_entry_count;
   return ingests.buffer.size() >
          limit + limit * std::min(ingests.shards.size(), kMaxBufferedShardCount) / kShardsPerBuffer;
+}
+
+// Counts the registry entries that are much larger than a file's, such as a day's sample of connections.
+uint64_t count_large_entry_bytes(const IndexValue& value) {
+  const auto* entry = std::get_if<RegistryValue>(&value.content);
+  const uint64_t size =
+      entry != nullptr && entry->version ? entry->version->scattered_checksums.size() * sizeof(uint64_t) : 0;
+  return size < kFlushBytesPerEntry ? 0 : size;
+}
+
+template <class Entries>
+uint64_t sum_large_entry_bytes(const Entries& entries) {
+  return std::ranges::fold_left(entries | std::views::values | std::views::transform(count_large_entry_bytes),
+                                uint64_t{0}, std::plus());
 }
 
 // Of two entries with one key, the buffer's is the newer.
@@ -213,10 +228,13 @@ void IngestIndex::flush_shard(Lock& lock, const std::string& name) {
                                        ingests.buffer.upper_bound({last_hash, UINT64_MAX}));
   std::vector<IndexEntry> stored = read_pages(lock, name, old_shard.file.info.id, 0, page_count, 0);
   if (find_ingests() == nullptr) return;
-  entry_count +=
-      std::ranges::count_if(stored | std::views::keys, [&, &buffer = find_ingests()->buffer](const IndexKey& key) {
-        return key.ordinal >= forgotten_count && !buffer.contains(key);
-      });
+  const auto& buffer = find_ingests()->buffer;
+  entry_count += std::ranges::count_if(stored | std::views::keys, [&](const IndexKey& key) {
+    return key.ordinal >= forgotten_count && !buffer.contains(key);
+  });
+  const std::ranges::subrange buffered(buffer.lower_bound({.hash = first_hash}),
+                                       buffer.upper_bound({last_hash, UINT64_MAX}));
+  entry_count += (sum_large_entry_bytes(stored) + sum_large_entry_bytes(buffered)) / kFlushBytesPerEntry;
   const std::set<uint64_t> saturated_hashes = list_saturated_hashes(stored, forgotten_count);
   IngestLookup lookup(*this, lock, name);
   const Uint128 hash_count = Uint128{last_hash - first_hash} + 1;
@@ -281,12 +299,18 @@ void IngestIndex::run_flush_loop(const std::stop_token& stop_token) {
     Lock lock = catalog_.acquire_lock();
     if (!catalog_.is_serving() || replicas_.is_inventory_pending()) continue;
     const DatasetCatalog& catalog = catalog_.get_catalog();
+    std::erase_if(examined_states_, [&](const auto& entry) { return !catalog.datasets.contains(entry.first); });
     std::erase_if(next_hashes_, [&](const auto& entry) { return !catalog.datasets.contains(entry.first); });
     if (has_slept) discard_lost_shards();
     std::vector<std::string> names;
     for (const auto& [name, dataset] : catalog.datasets) {
       if (dataset.dropped_sequence != kNeverRemoved) continue;
-      if (is_flush_due(dataset.ingests, catalog.settings)) names.push_back(name);
+      // Only a commit adds large entries, so a buffer without too many is examined once per commit.
+      const IngestHistory& ingests = dataset.ingests;
+      const std::pair state(dataset.created_sequence, ingests.ingest_count);
+      if (examined_states_[name] != state && sum_large_entry_bytes(ingests.buffer) <= kMaxBufferedLargeEntryBytes)
+        examined_states_[name] = state;
+      if (examined_states_[name] != state || is_flush_due(ingests, catalog.settings)) names.push_back(name);
     }
     for (const std::string& name : names) {
       try {

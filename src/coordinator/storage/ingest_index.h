@@ -36,6 +36,8 @@ class IngestIndex {
   UploadTable& uploads_;
   RpcClient client_;
   PeerFailures peer_failures_;
+  // By dataset, its `created_sequence` and `ingest_count` when its buffer last had few large entries.
+  std::map<std::string, std::pair<uint64_t, uint64_t>> examined_states_;
   std::map<std::string, uint64_t> next_hashes_;      // By dataset. Shards are flushed in rotation.
   std::map<SegmentId, uint32_t> loss_check_counts_;  // By shard file; see kLossCheckCount.
   std::jthread flush_thread_;

@@ -40,6 +40,7 @@ constexpr std::string_view kSelectors =
     "exporter sensor";
 // They are not measures, as in outer_vlan1, dot1q_vlan2 and l4_port1.
 constexpr std::string_view kHeaderWords =
+    "ipv v geo switch router device host gateway proxy firewall access trunk "
     "inner outer dot q l mpls bgp peer next prev previous adjacent origin local remote target backend frontend listen "
     "transport network tunnel napt xlate translated mapped native customer physical logical virtual of app application "
     "qos";

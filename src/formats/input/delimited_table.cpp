@@ -25,7 +25,6 @@ class DelimitedTable final : public TextTable {
     header_line_ = layout.header_line;
     has_header = layout.has_header;
     has_header_line = !header_line_.empty();
-    is_empty = trim_spaces(head.substr(layout.data_offset)).empty();
     is_delimited_text = true;
     is_space_separated = dialect_.separator == ' ';
     line_end_ = dialect_.line_end;
@@ -42,14 +41,26 @@ class DelimitedTable final : public TextTable {
     }
     if (!options.schema && has_header_line && !header_line_.starts_with(dialect_.comment_prefix))
       has_label_in_first_field = has_mostly_prefixed_rows(head.substr(layout.data_offset));
+    if (const size_t size = has_header_line ? measure_underline(head.substr(layout.data_offset)) : 0; size > 0) {
+      layout.data_offset += size;
+      preamble_counts_["underline"] = 1;
+    }
+    is_empty = trim_spaces(head.substr(layout.data_offset)).empty();
     line_number_ += count_character(head.substr(0, layout.data_offset), line_end_);
     stream_->skip_bytes(layout.data_offset);
   }
 
  private:
   size_t find_chunk_end(std::string_view text) const override {
-    return dialect_.find_last_row_end(
-        text, [this](std::string_view line) { return classify_line(line) == LineKind::kRecord; });
+    const auto find_row_end = [this](std::string_view rows) {
+      return dialect_.find_last_row_end(
+          rows, [this](std::string_view line) { return classify_line(line) == LineKind::kRecord; });
+    };
+    const size_t end = find_row_end(text);
+    if (!has_header_line || !trim_spaces(text.substr(0, end)).ends_with(header_line_)) return end;
+    // A repeated header stays with its underline.
+    const size_t previous_end = find_row_end(text.substr(0, end - 1));
+    return previous_end > 0 ? previous_end : end;
   }
 
   bool matches_field_count(std::span<const std::string_view> fields) const {
@@ -171,6 +182,12 @@ class DelimitedTable final : public TextTable {
         if (is_record(row, fields, context)) {
           for (const size_t index : selected_indexes) batch.texts[index][batch.row_count] = fields[index];
           batch.line_numbers[batch.row_count++] = line_number;
+        } else if (const size_t size =
+                       has_header_line && trim_spaces(row) == header_line_ ? measure_underline(text) : 0;
+                   size > 0) {
+          text.remove_prefix(size);
+          context.count_skipped_row("underline");
+          ++line_number;
         }
         line_number += line_count;
       }
@@ -211,6 +228,13 @@ class DelimitedTable final : public TextTable {
     return max_dash_count >= kMinDashCount;
   }
 
+  // `text` follows a header. Returns the size of its first line if that is an underline, and otherwise 0.
+  size_t measure_underline(std::string_view text) const {
+    const std::string_view line = dialect_.get_first_line(text);
+    const std::vector<std::string_view> fields = split_without_quotes(line);
+    return matches_field_count(fields) && is_underline(fields) ? std::min(line.size() + 1, text.size()) : 0;
+  }
+
   // Returns false for a row to skip, and throws for a malformed one.
   bool is_record(std::string_view row, std::span<const std::string_view> fields, ChunkContext& context) const {
     const size_t field_count = stored_field_count;
@@ -224,10 +248,6 @@ class DelimitedTable final : public TextTable {
     }
     if (has_header_line && (trim_spaces(row) == header_line_ || (has_field_count && is_header(fields)))) {
       context.count_skipped_row("repeated header");
-      return false;
-    }
-    if (has_header_line && has_field_count && is_underline(fields)) {
-      context.count_skipped_row("underline");
       return false;
     }
     if ((!has_field_count || fields[field_count - 1].empty()) && read_trailer_line && read_trailer_line(fields))

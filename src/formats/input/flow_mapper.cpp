@@ -18,7 +18,6 @@ using enum TypeKind;
 using FlowRecord = std::array<Word, kFlowWordCount>;
 
 constexpr Word kTcpProtocol = 6;
-constexpr double kMinScaledRowOdds = 1e6;
 constexpr std::string_view kOutCounterType = "out";  // For --store-type and --skip-type.
 
 // Argus's names; "man" is its management record.
@@ -53,7 +52,7 @@ struct RowStatistics {
   bool has_reverse_bytes = false;    // In some record.
   bool lacks_reverse_bytes = false;  // In some record.
   size_t open_connection_count = 0;  // The records that can be from Zeek's conn_long.
-  double scaled_row_odds = 1;        // Against sampled records having multiples of their rates by chance.
+  bool has_scaled_row = false;       // A sampled record equals one that an export of the schema can have.
   bool has_unscaled_row = false;     // A counter is no multiple of its record's rate.
   // By exporter_id: true if a TCP flow with payload has equal `in` and `out` counters, and false if any flow's differ.
   std::map<Word, bool> repeats_counters;
@@ -67,7 +66,7 @@ struct RowStatistics {
     has_reverse_bytes |= other.has_reverse_bytes;
     lacks_reverse_bytes |= other.lacks_reverse_bytes;
     open_connection_count += other.open_connection_count;
-    scaled_row_odds *= other.scaled_row_odds;
+    has_scaled_row |= other.has_scaled_row;
     has_unscaled_row |= other.has_unscaled_row;
     for (const auto& [exporter_id, is_repeated] : other.repeats_counters) add_out_counters(exporter_id, is_repeated);
   }
@@ -124,7 +123,8 @@ class FlowMapper final : public RecordMapper {
         } else {
           absent_keys_.check_row(reader);
           const SamplingRate rate = append_record(reader, record, context.parser, block);
-          if (rate.is_sampled() && !statistics.has_unscaled_row) compare_with_rate(reader, record, rate, statistics);
+          if (binding_.has_output_fields && rate.is_sampled() && !statistics.has_unscaled_row)
+            compare_with_rate(reader, record, rate, statistics);
           if (connection_field_) append_connection(reader, record, connections);
           if (compares_reporters_) append_reporter(reader, record, connections);
           if (compares_event_types_) append_event_hour(record, connections);
@@ -162,8 +162,7 @@ class FlowMapper final : public RecordMapper {
                 "every row of this Zeek log is a connection that was open after 10 minutes, as in conn_long, whose "
                 "running counters the conn log repeats; pass --store-type conn if it is the conn log, or else put "
                 "conn_long in the file's name and pass --skip-type conn_long");
-    check_input(statistics_.scaled_row_odds < kMinScaledRowOdds || statistics_.has_unscaled_row ||
-                    options_.applies_sampling_rate.has_value(),
+    check_input(!statistics_.has_scaled_row || statistics_.has_unscaled_row,
                 "every counter is a multiple of its row's sampling rate: {}", binding_.sampling.get_refusal());
     check_input(!std::ranges::contains(statistics_.repeats_counters | std::views::values, true),
                 "every flow of an exporter has out counters that equal its in counters, so they can repeat its "
@@ -193,14 +192,13 @@ class FlowMapper final : public RecordMapper {
   }
 
  private:
-  // Tercet's output has multiples of the rate. A collector's packet count is one with a probability of 1 / rate at
-  // most.
+  // Tercet's output has multiples of the rate. Any other counter shows that a file with an export's fields is a
+  // collector's.
   void compare_with_rate(FlowRowReader& reader, const FlowRecord& record, SamplingRate rate,
                          RowStatistics& statistics) const {
     const Word packet_count = reader.read_total(fields_.packets);
     statistics.has_unscaled_row = record[kByteCount] % rate.population != 0 || packet_count % rate.population != 0;
-    if (packet_count > 0) statistics.scaled_row_odds *= static_cast<double>(rate.population);
-    if (binding_.has_output_fields && record[kByteCount] > 0) statistics.scaled_row_odds *= kMinScaledRowOdds;
+    statistics.has_scaled_row |= record[kByteCount] > 0;
   }
 
   // Some exporters report a flow's traffic as it enters and as it leaves, where others report its two directions.
