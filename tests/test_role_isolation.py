@@ -1,6 +1,7 @@
 """No role changes another owner's batch, export, metrics series or dataset settings, through any route with a name."""
 
 import re
+import shutil
 import uuid
 
 import pytest
@@ -172,10 +173,12 @@ def test_a_missed_publication_removes_only_the_exports_of_its_token(start_cluste
     with run_exporters_in(cluster, tmp_path / "machines"):
         for name, client in clients.items():
             client.run_command(*command, MACHINE_LOCAL_PATH / name)
+        shutil.rmtree(tmp_path / "machines/worker-0/output")  # As a witness, it then confirms manifest_hash 0.
         files = read_tree(tmp_path / "machines")
         expected_files = {path: content for path, content in files.items() if "of-reader" not in path.parts}
         assert {"of-administrator", "of-other"} <= {part for path in expected_files for part in path.parts}
-        body = {"generation": 2**62, "publication_number": 2**62, "machines": ["worker-0", "worker-1"]}
+        body = {"generation": 2**62, "publication_number": 2**62, "manifest_hash": 0}
+        body |= {"witnesses": ["worker-0"], "machines": ["worker-1"]}
         for name in clients:
             path = f"/v1/missed-publications?directory={MACHINE_LOCAL_PATH / name}/all"
             assert call_http(reader, "POST", path, body)[0] == 200
