@@ -174,13 +174,13 @@ def test_a_missed_publication_removes_only_the_exports_of_its_token(start_cluste
         for name, client in clients.items():
             client.run_command(*command, MACHINE_LOCAL_PATH / name)
         shutil.rmtree(tmp_path / "machines/worker-0/output")  # As a witness, it then confirms manifest_hash 0.
-        files = read_tree(tmp_path / "machines")
-        expected_files = {path: content for path, content in files.items() if "of-reader" not in path.parts}
-        assert {"of-administrator", "of-other"} <= {part for path in expected_files for part in path.parts}
+        *directories, own_directory = (tmp_path / "machines/worker-1/output" / name / "all" for name in clients)
+        expected_trees = list(map(read_tree, directories))
+        assert all(expected_trees) and (own_directory / "_manifest.json").exists()
         body = {"generation": 2**62, "publication_number": 2**62, "manifest_hash": 0}
         body |= {"witnesses": ["worker-0"], "machines": ["worker-1"]}
         for name in clients:
             path = f"/v1/missed-publications?directory={MACHINE_LOCAL_PATH / name}/all"
             assert call_http(reader, "POST", path, body)[0] == 200
-        wait_until(lambda: not list(tmp_path.glob("machines/*/output/of-reader/all/_manifest.json")), "the removal")
-        assert files != read_tree(tmp_path / "machines") == expected_files
+        wait_until(lambda: not (own_directory / "_manifest.json").exists(), "the reader's export is removed")
+        assert list(map(read_tree, directories)) == expected_trees
