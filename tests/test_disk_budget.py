@@ -273,3 +273,11 @@ def test_a_job_of_unknown_size_is_refused_if_it_cannot_fit(cluster, fields, shuf
     result = cluster.run_command("run", cluster.write_json(manifest), "--json", expected_status=None)
     assert list_outcomes(json.loads(result.stdout)) == [("refused", True), ("succeeded", False)]
     assert result.returncode == 3
+
+
+@pytest.mark.parametrize("shuffle_count", [2.7, 2.9, 3.1, 3.3, 3.5])
+def test_a_grouped_output_near_the_limit_succeeds_or_is_refused(cluster, shuffle_count):
+    leave_space_for_shuffles(cluster, shuffle_count)
+    job = {"name": "large", "kind": "totals", "dataset": "a", "group_by": ["value"]}
+    report = cluster.run_json("run", cluster.write_json({"jobs": [job]}), expected_status=None)
+    assert list_outcomes(report) in ([("refused", True)], [("succeeded", False)]), report["jobs"][0]["error"]

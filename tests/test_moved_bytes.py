@@ -1,14 +1,16 @@
 """The charged rounds are compared with the bytes that the kernel has carried between the workers."""
 
+import contextlib
 import json
 import subprocess
+from pathlib import Path
 
 import pytest
 from faults.network import TOOL_ENVIRONMENT, IsolatedCluster, format_set, has_network_namespaces
 from support.cluster import wait_until
 from support.commands import read_log
 from support.data import generate_flows
-from support.failpoint_gate import FailpointGate
+from support.failpoint_gate import FailpointBarrier, FailpointGate
 from test_retry_charges import hold_next_round
 
 from bench.oracle import FLOW_SCHEMA
@@ -50,34 +52,53 @@ def read_moved_bytes(cluster):
     return document["nftables"][-1]["rule"]["expr"][-1]["counter"]["bytes"]
 
 
-def wait_for_faults(cluster):
-    """Restart the crashed workers until the failpoint has ended FAULT_COUNT tasks."""
+def fail_tasks(cluster, round_gate):
+    """Start the round, and fail at least FAULT_COUNT tasks that have read their input."""
+    path = cluster.set_failpoint("task.round.before_report", "error")
+    round_gate.release_thread()
 
-    def has_enough_faults():
-        cluster.run_command("cluster", "up", expected_status=None)
-        logs = [read_log(cluster, f"worker-{index}") for index in range(WORKER_COUNT)]
-        return sum(log.count("name=task.round.before_report") for log in logs) >= FAULT_COUNT
+    def count_faults():
+        return sum(read_log(cluster, f"worker-{index}").count(f"name={path.name}") for index in range(WORKER_COUNT))
 
-    wait_until(has_enough_faults, "enough tasks have failed")
+    wait_until(lambda: count_faults() >= FAULT_COUNT, "enough tasks have failed")
+    path.unlink()
 
 
-@pytest.mark.parametrize("fault", ["error", "crash"])
+def has_open_file(pid, path):
+    with contextlib.suppress(FileNotFoundError):
+        return any(link.readlink() == path for link in Path(f"/proc/{pid}/fd").iterdir())
+
+
+def kill_workers(cluster, round_gate):
+    """Start the round, and FAULT_COUNT times restart a worker whose task has read its input."""
+    barrier = FailpointBarrier(cluster, "task.round.before_report")
+    round_gate.release_thread()
+    barrier.wait_for_thread()
+
+    def list_blocked_workers():
+        worker_ids = (f"worker-{index}" for index in range(WORKER_COUNT))
+        return [name for name in worker_ids if has_open_file(cluster.get_pid(name), barrier.path)]
+
+    for _ in range(FAULT_COUNT):
+        worker_id = wait_until(list_blocked_workers, "a task is blocked")[0]
+        cluster.kill_process(worker_id)
+        cluster.start_process(worker_id)
+    barrier.release_thread()
+
+
+@pytest.mark.parametrize("inject_faults", [fail_tasks, kill_workers])
 @pytest.mark.parametrize("kind", JOBS)
-def test_the_charged_rounds_cover_the_moved_bytes(cluster, kind, fault):
+def test_the_charged_rounds_cover_the_moved_bytes(cluster, kind, inject_faults):
     fields, stage_index = JOBS[kind]
     gate = FailpointGate(cluster, "round.after_open")
     job = fields | {"name": "job", "dataset": "flows", "rounds": ROUND_BUDGET}
-    process = cluster.start_batch([job], cluster.create_path())
+    manifest_path = cluster.write_json({"jobs": [job], "stall_timeout_seconds": 600})
+    process = cluster.start_command("run", manifest_path, "--json", "--output", cluster.create_path())
     gate.wait_for_thread()
     for _ in range(stage_index):
         gate = hold_next_round(cluster, gate)
     initial_bytes = read_moved_bytes(cluster)
-    # Each task that has read its input fails, until enough have.
-    path = cluster.set_failpoint("task.round.before_report", fault)
-    gate.release_thread()
-    wait_for_faults(cluster)
-    path.unlink()
-    cluster.run_command("cluster", "up")
+    inject_faults(cluster, gate)
     (report,) = cluster.finish_batch(process)["jobs"]
     moved_bytes = (1 - MAX_PROTOCOL_SHARE) * (read_moved_bytes(cluster) - initial_bytes)
 

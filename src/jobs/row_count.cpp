@@ -133,6 +133,7 @@ std::map<JobIndex, uint64_t> count_selected_rows(PlanContext& context, const std
                                                  const Schema& schema, const ClusterProfile& cluster) {
   if (specs.empty()) return {};
   std::vector<CountedJob> jobs;
+  jobs.reserve(specs.size());
   for (const SortSpec& spec : specs) {
     jobs.emplace_back(spec.get_first_job(), spec.outputs.front().where, spec.kept_rows,
                       spec.kept_rows ? spec.terms : TermSet());
@@ -153,6 +154,7 @@ std::map<JobIndex, uint64_t> estimate_selected_rows(PlanContext& context, RoundS
                                                     const std::map<JobIndex, std::string>& filters,
                                                     const Schema& schema, const ClusterProfile& cluster) {
   std::vector<CountedJob> jobs;
+  jobs.reserve(filters.size());
   for (const auto& [job, where] : filters) jobs.emplace_back(job, where);
   CountedScans scans;
   define_sample_scans(context, jobs, schema, cluster, scans);
