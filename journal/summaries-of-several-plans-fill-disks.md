@@ -13,7 +13,10 @@ The planner cannot size sliced rounds, so each also [requests space](incremental
 **Failed attempt.** Comparing only the bytes already written let one round pass the limit by its whole size, and 24 one-round jobs still filled the disks.
 Exempting a batch's first round from the limit then filled them on the second night (RD2, found by the tester of the fixes, a model).
 
-**Cost.** A job whose new summaries alone exceed 15% of the free space keeps none. On tight disks, an incremental round can wait for another plan's. Grouped jobs and percentiles count toward the limit, but do not obey it.
+Without any exemption, the upper bound on a lone job's summaries kept it from ever having small ones (TS1, found by the last tester, a model). The bound now decides only once the measured
+summaries, the new ones or the dataset's, take half of the limit.
 
-**Tests.** `statistics_disk_space: a_large_batch_keeps_the_summaries_of_another_dataset` with `the_summaries_of_several_plans_fit_the_disks` and `repeated_incremental_batches_fill_no_disk`.
+**Cost.** On tight disks, an incremental round can wait for another plan's. Grouped jobs and percentiles count toward the limit, but do not obey it.
+
+**Tests.** `statistics_disk_space: a_large_batch_keeps_the_summaries_of_another_dataset` with `the_summaries_of_several_plans_fit_the_disks` and `repeated_incremental_batches_fill_no_disk`, and `a_lone_job_keeps_summaries_that_fit`.
 `the_summaries_of_concurrent_batches_fit_the_disks` also passed before the fix, and guards the wait.

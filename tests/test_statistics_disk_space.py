@@ -149,6 +149,14 @@ def test_the_summaries_of_several_plans_fit_the_disks(start_cluster):
     assert "No space left" not in read_log(cluster)
 
 
+@pytest.mark.parametrize("fields", [{"kind": "distinct", "rounds": 1, "where": "port = 1000"}, {"kind": "f2"}])
+def test_a_lone_job_keeps_summaries_that_fit(start_cluster, fields):
+    cluster = start_with_records(start_cluster, "64MiB")
+    job = fields | {"dataset": "t", "key": ["flow"], "incremental": True}
+    assert try_job(cluster, job)["error"] is None
+    assert try_job(cluster, job)["reuse"]["reused_record_count"] == RECORD_COUNT
+
+
 def test_repeated_incremental_batches_fill_no_disk(start_cluster):
     cluster = start_with_records(start_cluster, "64MiB")
     job = {"kind": "distinct", "dataset": "t", "key": ["flow"], "rounds": 1, "incremental": True}

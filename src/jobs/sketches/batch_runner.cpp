@@ -123,8 +123,10 @@ class BatchRunner {
     const double max_bytes =
         get_max_shared_shuffle_bytes(resources_.cluster) / (summaries_ ? kIncrementalShuffleDivisor : 1);
     round.expected_bytes = sum_expected_bytes(steps);
+    if (round.expected_bytes > max_bytes && (steps.size() > 1 || summaries_) &&
+        try_estimate_selected_rows(steps, is_repetition))
+      return start_round(whole_steps, true);
     if (round.expected_bytes > max_bytes && steps.size() > 1) {
-      if (try_estimate_selected_rows(steps, is_repetition)) return start_round(whole_steps, true);
       const auto step_count = static_cast<size_t>(static_cast<double>(steps.size()) * max_bytes / round.expected_bytes);
       for (const std::span<const Step> group :
            whole_steps | std::views::chunk(std::clamp<size_t>(step_count, 1, steps.size() - 1)))

@@ -115,8 +115,13 @@ SummaryRound StepSummaries::plan_round(std::span<Step> steps) {
 bool StepSummaries::try_stop_keeping(double size) {
   if (!keeps_summaries_) return false;
   const double max_bytes = kMaxWrittenDiskShare * get_shuffle_space_bytes(resources_.cluster);
-  keeps_summaries_ = decode_message<bool>(reuse_.record_decision(
-      [&] { return encode_message(static_cast<double>(reuse_.get_written_bytes()) + size <= max_bytes); }));
+  keeps_summaries_ = decode_message<bool>(reuse_.record_decision([&] {
+    const auto written_bytes = static_cast<double>(reuse_.get_written_bytes());
+    double kept_bytes = 0;
+    for (const auto& set : reuse_.list_summary_sets()) kept_bytes += static_cast<double>(set->get_size());
+    // `size` is an upper bound, so it decides only once the measured summaries take half of the limit.
+    return encode_message(std::max(written_bytes, kept_bytes) <= max_bytes / 2 || written_bytes + size <= max_bytes);
+  }));
   return !keeps_summaries_;
 }
 
