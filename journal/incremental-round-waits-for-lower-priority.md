@@ -8,7 +8,7 @@
 
 **Fix.** `RoundSpaceQueue` grants requests by priority and then by age. A request ignores stalled plans, and other batches' lower priorities.
 
-**Cost.** Batches of several priorities can exceed the share together. The plans' own [scratch reservations](scratch-reservations-starve-batches.md) still apply, so in the tester's
-second case the urgent job, whose estimate is 60% of the remaining space, still waits for the batch.
+**Cost.** Batches of several priorities can exceed the share together. The plans' own [scratch reservations](scratch-reservations-starve-batches.md) still apply, so an urgent job
+whose estimate exceeds 60% of the free space can still wait for a batch.
 
 **Tests.** `statistics_disk_space: an_incremental_job_does_not_wait_for_the_end_of_another_batch` and `an_incremental_job_does_not_wait_for_a_stalled_batch`.
