@@ -474,6 +474,17 @@ def test_a_retraction_among_other_rows_counts_after_another_ingest_was_removed(s
     assert read_net_values(spool) == [1, 2, 3, 4, 5]
 
 
+def test_a_log_grows_after_an_undo_and_a_retraction_among_other_rows_were_both_made_up_for(spool):
+    store_file(spool, "log.csv", [1, 2], "--batch-id", "first")
+    undo_batch(spool, "first")
+    spool.run_ingest("--batch-id", "second")
+    spool.cluster.run_command("ingest", spool.dataset, spool.write_file("_other.csv", [7]))
+    retract_files(spool, {"x": [1, 7, 2]})
+    spool.run_ingest("--batch-id", "third")
+    store_file(spool, "log.csv", [1, 2, 3])
+    assert read_net_values(spool) == [1, 2, 3]
+
+
 def test_the_remedy_for_an_edited_file_covers_deleted_records(spool):
     for record_count in (3, 6):
         store_file(spool, "log.csv", range(record_count))

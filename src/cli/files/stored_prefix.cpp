@@ -56,12 +56,14 @@ void remove_explained_retractions(std::set<const FileVersion*>& retractions, con
 }
 
 // Returns whether the files of retractions that cancel some first records of `file` have enough to cancel all of them.
-// It omits those that `counts` has.
-bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version, const FileVersion& last_version,
-                      const StoredCounts& counts, RetractionIndex& index, RegistryView& registry,
-                      const InputOptions& options) {
+// It omits those that `counts` has, and those from the `retraction_count` `end_count` on.
+bool has_cancelling_retractions(const TrackedFile& file, const FileVersion& first_version, uint64_t end_count,
+                                const FileVersion& last_version, const StoredCounts& counts, RetractionIndex& index,
+                                RegistryView& registry, const InputOptions& options) {
   std::set<const FileVersion*> retractions = index.fetch_later_retractions(first_version, last_version, file);
-  std::erase_if(retractions, [&](const FileVersion* version) { return counts.has_retraction(*version); });
+  std::erase_if(retractions, [&](const FileVersion* version) {
+    return version->retraction_count >= end_count || counts.has_retraction(*version);
+  });
   const auto has_enough_records = [&] {
     uint64_t count = 0;
     for (const FileVersion* version : retractions) count += version->record_count - version->omitted_record_count;
@@ -72,6 +74,24 @@ bool may_be_retracted(const TrackedFile& file, const FileVersion& first_version,
   if (!has_enough_records()) return false;
   remove_explained_retractions(retractions, file, index, registry);
   return has_enough_records();
+}
+
+// An ingest in full makes up for such retractions since the previous one, unless an undo or a retraction has offset it.
+bool may_be_retracted(const TrackedFile& file, std::span<const FileVersion* const> whole_versions,
+                      const FileVersion& last_version, const StoredCounts& counts, RetractionIndex& index,
+                      RegistryView& registry, const InputOptions& options) {
+  if (has_cancelling_retractions(file, *whole_versions.back(), UINT64_MAX, last_version, counts, index, registry,
+                                 options))
+    return true;
+  int64_t stored_count = counts.get_min_count(1);
+  for (const auto [earlier, later] : whole_versions | std::views::pairwise) {
+    if (earlier->retraction_count < later->retraction_count &&
+        has_cancelling_retractions(file, *earlier, later->retraction_count, last_version, counts, index, registry,
+                                   options) &&
+        --stored_count <= 0)
+      return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -90,30 +110,27 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
   const StoredCounts counts(predecessors, matched_checksums, registry);
   const uint64_t live_end = counts.get_live_end();
   StoredPrefix prefix;
-  // A later ingest in full makes up for the retractions that `counts` lacks, unless an undo or another one offsets it.
-  const FileVersion* first_version = &matches.front().version.value();
-  int64_t spare_count = counts.get_min_count(1) - 1;
-  bool is_first_version = true;
+  // The first version, and the live ones that were stored in full.
+  std::vector<const FileVersion*> whole_versions = {&matches.front().version.value()};
   bool is_unverified = false;
   for (const auto& [version, is_undone] : predecessors) {
     if (is_copy_version(version.value()) || !matched_checksums.contains(version->checksum)) continue;
     // It ends the effect of earlier removals of later records.
     if (!is_undone && !version->is_appended && counts.get_min_count(version->record_count) > 0) {
-      if (!is_first_version && spare_count-- > 0) first_version = &*version;
+      whole_versions.push_back(&*version);
       if (version->record_count >= live_end) prefix = {}, is_unverified = false;
     }
-    is_first_version = false;
     if (version->record_count >= prefix.version.record_count) prefix.version = *version;
     prefix.is_retracted |= !is_undone;
     prefix.is_removal_exact &= !is_undone || !version->is_appended || version->omitted_record_count > 0;
     // The parts of an original in another row order are not ranges of `file`.
     is_unverified |= is_unverified_version(*version) || (version->is_appended && !may_start_with(file, *version));
   }
-  if (prefix.version.record_count == 0) prefix.version = *first_version;
+  if (prefix.version.record_count == 0) prefix.version = *whole_versions.back();
   const uint64_t record_count = prefix.version.record_count;
   prefix.removed_ranges = counts.list_removed_ranges(record_count);
   if (live_end > 0 &&
-      (may_be_retracted(file, *first_version, prefix.version, counts, retractions, registry, options) ||
+      (may_be_retracted(file, whole_versions, prefix.version, counts, retractions, registry, options) ||
        (prefix.removed_ranges.empty() && may_hide_removal(file, prefix.version, matches, registry, options)))) {
     prefix.removed_ranges = {{0, record_count}};
     prefix.is_removal_exact = false;
