@@ -11,7 +11,7 @@ stores them twice too.
 **Fix.** A new file is also compared by its records, which have only the dataset's columns. It is refused, or skipped as a repeat, if it has the first record of a live stored file that has left its
 table. The [list of first records](large-retraction-is-missed.md) finds those without the log. So this also covers an expired deletion, a vacuumed file and a change of the partition columns (TC6).
 
-A first version refused the appends of a table whose records recur (SP9, found by another model). A record that another current file has is therefore no evidence. That version also looked up the matches of each new file separately, which took 32 s for 500 files (SP15).
+A first version refused the appends of a table whose records recur (SP9, found by another model). A record that another current file has is therefore no evidence. That version also looked up the matches of each new file separately, which took 32 s for 500 files (SP15). The next read the current files with a new file's partition values (TF1, TF2).
 
 **Rejected by reasoning.** Ignoring the ranges and partitions of the columns that the dataset lacks. A table's `day` is often the only column that separates its appends from its deleted files,
 and each append would then be refused until the deleting commit expires.

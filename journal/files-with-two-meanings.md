@@ -8,11 +8,11 @@ the records or the start of a stored one is skipped or shortened.
 **Cause.** Records have no key, and the registry has only a sample of each file.
 
 **Fix.** The repeat of a forgotten ID is refused if the registry has one of its files under that ID. Each skipped or
-shortened file at a new path is named on stderr. A file's sample has 96 records instead of 12, so an edit that keeps a tenth of the rows is missed once in 30,000 times
-instead of once in four. An edit of a file with up to 96 records is always noticed.
+shortened file at a new path is named on stderr.
 
-**Cost.** Up to 670 more bytes per file in the registry. The samples of one ingest are limited to 256 KiB, or else to 12 per file as before. A rotated log that repeats
-a row of its predecessor needs `--store-rewritten` more often.
+**Failed attempt** for an edit that keeps few rows (5f024b37). A sample of 96 records instead of 12 missed an edit that keeps a tenth of the rows once in 30,000 times instead of once in four, and the
+original script passed. But recent entries are in the catalog: it had 215 KiB after 30 nights, against a limit of 160 KiB, and a leader of 32 MiB held 19 flow datasets instead of 24. It was undone.
+Keeping the samples outside the catalog is left to try.
 
 **Failed attempt** for an edited file of 0.3.1 (45ecc518, b7c077e3). The index has only its name, record count and sums of hashes, so the attempt refused a file with that name and count. That passed the test, but
 also refused a file with only new rows, as a producer with a fixed number of rows writes. It was reverted. Only the stored records separate the two, and an `ingest` token may not read them.
@@ -30,5 +30,5 @@ A query for clients that may is left to try.
 
 A refusal of the last two would need a comparison with every stored record, and would stop each dataset whose values repeat.
 
-**Tests.** `test_a_forgotten_batch_is_not_repeated` in `tests/test_ingest_file_rules.py`, `test_an_edit_that_keeps_a_fifth_of_the_rows_is_refused` in `tests/test_ingest_version_history.py`, and
+**Tests.** `test_a_forgotten_batch_is_not_repeated` in `tests/test_ingest_file_rules.py`, and
 the expected failures of `tests/test_open_spool.py`. `tests/test_storage_groups.py` asserted the second copy of a forgotten batch, and now asserts the refusal.

@@ -137,7 +137,8 @@ def test_appends_with_a_recurring_record_follow_the_deletion_of_a_partition(clus
     table = DeltaTable(cluster)
     for day, values in enumerate([[5, 1], [2, 5], [3, 5]]):
         if day == 2:
-            table.write_commit(removed=["0.parquet"])
-        table.write_commit({f"{day}.parquet": values}, partitionValues={"day": str(day)})
+            table.write_commit(removed=["0-1.parquet", "0-2.parquet"])
+        for site in "12":
+            table.write_commit({f"{day}-{site}.parquet": values}, partitionValues={"day": str(day), "site": site})
         table.store_new("--drop", "day")
-    assert table.read_values() == [1, 2, 3, 5, 5, 5]
+    assert table.read_values() == sorted([1, 2, 3, 5, 5, 5] * 2)

@@ -121,7 +121,9 @@ def test_the_replacement_of_a_batch_of_two_files_is_not_replaced_by_one(cluster,
     spool.write_file("a.csv", [1, 2])
     store_file(spool, "b.csv", [3], "--batch-id", "first")
     spool.write_file("a.csv", [1, 8])
-    spool.run_ingest("--replace", "first", "--batch-id", "second")
+    spool.write_file("empty.csv", [])
+    for replaced_id, batch_id in [("first", "other"), ("other", "second")]:
+        spool.run_ingest("--replace", replaced_id, "--batch-id", batch_id)
     result = try_command(cluster, "ingest", spool.dataset, spool.write_file("a.csv", [1, 9]), "--replace", "second")
     assert "would remove all 2 files" in result.stderr
     assert spool.read_values() == [1, 3, 8]

@@ -279,11 +279,11 @@ class SpoolModel:
             self.dataset.remove_batch(batch_id)
 
     def correct_file(self):
-        """Store a new log in a batch of its own, edit most rows, and replace the batch, as the error advises."""
+        """Store a new log in a batch of its own, edit some rows, and replace the batch, as the error advises."""
         path = self.hosts[0].log_paths[0]
         if path.exists():
             path.rename(self.hosts[0].make_path())
-        row_count, kept_count = self.generator.choice([(3, 2), (90, 1), (400, 60)])
+        row_count, kept_count = self.generator.choice([(3, 2), (12, 1), (400, 390)])
         values = list(itertools.islice(self.counter, row_count))
         batch_id = self.ingest_file(self.spool.write_file(path.name, values))
         self.dataset.add_batch(batch_id, values)

@@ -415,17 +415,6 @@ def test_a_grown_log_is_refused_after_a_retraction_that_equals_a_removed_file(sp
     assert (status, read_net_values(spool)) == (2, [])
 
 
-def test_an_edit_that_keeps_a_fifth_of_the_rows_is_refused(spool):
-    for index in range(40):  # A sample of 14 records misses 4% of such edits, and one of 98 one in a billion.
-        values = range(10_000 * index, 10_000 * index + 1000)
-        path = spool.write_file(f"{index}.csv", values)
-        spool.store_new()
-        kept_values = set(random.Random(index).sample(values[1:-1], 200))
-        spool.write_file(path.name, [value if value in kept_values else value + 5000 for value in values])
-        assert "still has records" in spool.get_error("--skip-stored")
-        path.unlink()
-
-
 def test_an_edit_that_keeps_only_an_early_part_of_a_grown_log_is_refused(spool):
     for record_count in (50, 60):
         store_file(spool, "log.csv", range(record_count))

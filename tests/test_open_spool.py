@@ -1,5 +1,6 @@
 """Open bugs of the file registry: rows that are stored twice, or not at all."""
 
+import random
 import signal
 import time
 
@@ -8,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 import test_ingest_checksum
 from support.cluster import wait_until
-from support.commands import try_command
+from support.commands import try_command, write_text
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_checksum import SEED, absorb_words
 from test_ingest_skip_stored import Spool
@@ -37,13 +38,14 @@ def check_values(spool, expected_values):
         assert values == sorted(expected_values)
 
 
-@mark_open_bug("only a sample of a file's records is remembered")
-def test_an_edited_file_with_one_unchanged_row_is_not_stored_again(spool):
-    for index in range(5):  # The sample has the row in 1% of the files.
-        values = range(100_000 * index, 100_000 * index + 10_000)
+@mark_open_bug("only 14 records of a file are remembered")
+def test_an_edited_file_with_few_unchanged_rows_is_not_stored_again(spool):
+    for index in range(30):  # About a quarter of such edits are missed.
+        values = range(10_000 * index, 10_000 * index + 1000)
         path = spool.write_file(f"{index}.csv", values)
         assert try_ingest(spool, "--skip-stored", path=path)
-        spool.write_file(path.name, [value if value == values[5001] else value + 50_000 for value in values])
+        kept_values = set(random.Random(index).sample(values, 100))
+        spool.write_file(path.name, [value if value in kept_values else value + 5000 for value in values])
         if try_ingest(spool, "--skip-stored", path=path):
             break
     values = spool.read_values()
@@ -121,3 +123,17 @@ def test_a_replacement_that_precedes_a_drop_gets_its_receipt(start_cluster):
     result = cluster.finish_command(process, expected_status=None)
     with raise_as_bug():
         assert "nothing is stored" not in result.stdout
+
+
+@mark_open_bug("the catalog does not tell the ingest that set the zone from one that was read in it")
+def test_the_replacement_of_the_oldest_live_batch_corrects_the_time_zone(cluster, spool):
+    for day, options in enumerate(
+        [[], ["--timezone", "+03:00"], [], ["--replace", 2, "--timezone", "+01:00"]], start=1
+    ):
+        path = write_text(cluster, f"time,n\n2026-01-0{day} 12:00Z,1\n")
+        cluster.run_command("ingest", spool.dataset, path, "--batch-id", day, *options)
+        if day == 1:
+            cluster.run_command("dataset", "undo", spool.dataset, 1)
+    timezone = cluster.run_json("dataset", "describe", spool.dataset)["timezone"]
+    with raise_as_bug():
+        assert timezone == "+01:00"

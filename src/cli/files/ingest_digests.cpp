@@ -105,21 +105,14 @@ std::string read_unterminated_text(const TrackedFile& file) {
   return text.ends_with('\n') ? "" : text;
 }
 
-constexpr size_t kMinScatteredRecordCount = 12;
-constexpr size_t kMaxScatteredRecordCount = 96;
+constexpr size_t kScatteredRecordCount = 12;
 constexpr size_t kCancelledRecordCount = 128;
 
-// The samples of one ingest are limited, since its commit must fit the leader's memory.
-size_t choose_sample_size(size_t file_count) {
-  constexpr size_t kIngestSampleCount = 1 << 15;
-  return std::clamp(kIngestSampleCount / file_count, kMinScatteredRecordCount, kMaxScatteredRecordCount);
-}
-
-// Up to `max_count` evenly spaced rows of a block, and at most kMaxScatteredRecordCount.
+// Up to kScatteredRecordCount evenly spaced rows of a block.
 class SampledView final : public BlockView {
  public:
-  SampledView(Block& block, size_t max_count)
-      : row_count_(std::min(block.get_row_count(), max_count)), columns_(block.get_word_count()) {
+  explicit SampledView(Block& block)
+      : row_count_(std::min(block.get_row_count(), kScatteredRecordCount)), columns_(block.get_word_count()) {
     for (const auto& [word, column] : std::views::enumerate(columns_)) {
       const Word* words = block.get_words(word);
       for (size_t row = 0; row < row_count_; ++row) column.words[row] = words[row * block.get_row_count() / row_count_];
@@ -131,7 +124,7 @@ class SampledView final : public BlockView {
 
  private:
   struct SampledColumn {
-    alignas(64) std::array<Word, kMaxScatteredRecordCount> words{};
+    alignas(64) std::array<Word, 128> words{};  // The least capacity of a block.
   };
 
   size_t row_count_;
@@ -248,17 +241,16 @@ InputReport DigestingReader::read_records(size_t thread_count,
   };
   ProgressLine progress_line;
   std::mutex mutex;
-  const size_t sample_size = choose_sample_size(files_.size());
   CancelledRecordSampler cancelled_sampler(registry_);
   std::atomic<uint64_t> record_count = 0;
   const auto start_time = Clock::now();
   InputReport report = read_blocks(thread_count, [&](Block& block, size_t file_index) {
     TrackedFile& file = files_[file_index];
     {
-      SampledView sample(block, sample_size);
+      SampledView sample(block);
       const std::vector<uint64_t> checksums = list_keyed_checksums(sample, block.get_word_count(), key_);
       const std::scoped_lock lock(mutex);
-      merge_lowest_checksums(file.scattered_checksums, checksums, sample_size);
+      merge_lowest_checksums(file.scattered_checksums, checksums, kScatteredRecordCount);
     }
     if (std::atomic_ref(file.records.count) < file.stored_record_count) remove_stored_rows(file, block);
     CancelledRecords cancelled_records = add_block(file, block, consume_block(block), get_schema(), key_);

@@ -158,7 +158,14 @@ RegistryEntry make_selection_entry(std::span<const TrackedFile> files, const std
   const std::string paths =
       format_text("{:.200}, {:.200}{}", files[0].input.path, files[1].input.path, files.size() > 2 ? ", ..." : "");
   constexpr size_t kMaxTableCount = 256;  // An entry must fit a page of the index.
-  FileVersion selection{.record_count = files.size(), .path = paths.substr(0, kMaxRegistryPathBytes)};
+  // A replacement can have empty and equal files, which --skip-stored omits.
+  std::set<std::pair<uint64_t, std::string>> contents;
+  for (const TrackedFile& file : files) {
+    const bool is_part = file.input.table_version != nullptr || file.input.export_schema != nullptr;
+    if (file.records.count > 0 || file.input.table_version != nullptr)
+      contents.emplace(file.records.checksum, is_part ? file.input.path : "");
+  }
+  FileVersion selection{.record_count = contents.size(), .path = paths.substr(0, kMaxRegistryPathBytes)};
   for (const auto& [table_hash, table] : count_table_files(files) | std::views::take(kMaxTableCount)) {
     selection.scattered_checksums.append_range(std::array{table_hash, table.count});
     selection.record_samples.push_back(table.directory_hash);

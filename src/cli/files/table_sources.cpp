@@ -140,14 +140,17 @@ class SourceComparison {
 // Such a record recurs, as a link does in each day's partition.
 void remove_recurring_sources(std::vector<FileVersion>& sources, const TrackedFile& file,
                               const std::set<std::string>& new_paths, const InputOptions& options) {
-  for (const std::string& path : file.input.table_version->file_paths | std::views::reverse) {
+  if (sources.empty()) return;
+  std::set<std::string> listing_errors;
+  InputFiles listing = list_input_files({file.input.table_directory}, /*allows_empty_input=*/true, &listing_errors);
+  for (InputFile& input : listing.files | std::views::reverse) {
     if (sources.empty()) return;
-    if (new_paths.contains(path)) continue;
-    InputFile input = file.input;
-    input.path = input.canonical_path = path;
+    // The table may have changed since `file` was listed.
+    if (new_paths.contains(input.canonical_path) ||
+        !file.input.table_version->file_paths.contains(input.canonical_path))
+      continue;
     TrackedFile current_file(std::move(input), file.is_retraction());
     if (!current_file.status) continue;
-    current_file.input.size = current_file.status->size;
     DigestingReader(options, {&current_file, 1}).read_new_records(1, [&](Block& block) {
       std::map<uint32_t, std::vector<uint64_t>> checksums;  // By added_column_count.
       std::erase_if(sources, [&](const FileVersion& source) {
