@@ -19,6 +19,8 @@ struct BatchRestoration {
   // An archive is lost only if none of these workers has it. By default they are all members.
   std::optional<std::set<WorkerId>> required_workers;
   std::set<WorkerId> missing_workers;  // Those of them that the last attempt needed, but which were down.
+  std::string memory_error;            // Why the leader's cap has no room for a remaining batch.
+  bool are_large_batches_given_up = false;
   size_t lost_batch_count = 0;
 };
 

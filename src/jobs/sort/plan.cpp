@@ -19,6 +19,12 @@ double get_max_scratch_bytes(const DatasetProfile& dataset, const ClusterProfile
   return get_free_disk_bytes(cluster);
 }
 
+// `plan` does not know whether a running cluster will store the output. A hypothetical one exports it.
+DiskBudget create_worst_case_budget(const DatasetProfile& dataset, ClusterProfile cluster) {
+  cluster.stores_output |= cluster.total_free_disk_bytes != ClusterProfile().total_free_disk_bytes;
+  return {cluster, get_max_scratch_bytes(dataset, cluster)};
+}
+
 double estimate_shuffle_bytes(const SortSizing& sizing) {
   const SortShape shape = sizing.estimate_shape();
   return static_cast<double>(shape.row_count) * shape.max_row_bytes;
@@ -30,7 +36,7 @@ class SortPlanner {
       : dataset_(dataset),
         cluster_(cluster),
         disk_(cluster, get_max_scratch_bytes(dataset, cluster)),
-        unencoded_disk_(disk_) {}
+        unencoded_disk_(create_worst_case_budget(dataset, cluster)) {}
 
   // Accepts the job unless the estimate has a refusal.
   JobEstimate add_job(const JobSpec& job) {
