@@ -1,6 +1,6 @@
 # What the fixes of 0.4.1 cost in speed
 
-Incremental nights that reuse an export take about 1.5 to 1.6 times as long as in 0.4.0. Ingest and the standard nightly batch are within 0.4.0's range.
+Incremental nights that reuse an export take 1.2 to 1.85 times as long as in 0.4.0. Ingest and the standard nightly batch are within 0.4.0's range.
 
 **Method.** 45a45079 (0.4.0) and bded4575 (0.4.1 before its release) alternated three times on an otherwise idle virtual machine: AMD EPYC, 32 cores, 128 GiB.
 Each time ran the commands below on new clusters of 16 workers, without a warm-up and without evicting the input from the page cache.
@@ -54,3 +54,16 @@ The incremental nights were not measured again. The nightly batch's difference w
 | CSV ingest | 9 | 2.75 (2.56-3.69) | 2.82 (2.72-3.05) | 1.03 |
 | Parquet ingest | 3 | 1.80 (1.70-1.88) | 1.73 (1.72-1.85) | 0.96 |
 | Nightly batch | 9 | 3.76 (3.28-3.94) | 3.96 (3.82-4.34) | **1.05** |
+
+## All fixes together
+
+45a45079 and 8943c072 alternated three times on the same kind of machine, with the commands above and `bench.repeat --repeat 1`.
+The oracle checked every nightly batch. The incremental nights were compared only with their full nights.
+
+| Workload | Samples per commit | 45a45079, seconds | 8943c072, seconds | Ratio |
+| --- | --- | --- | --- | --- |
+| CSV ingest | 9 | 2.67 (2.50-3.62) | 2.77 (2.56-3.00) | 1.04 |
+| Nightly batch | 9 | 3.72 (3.58-4.25) | 3.75 (3.56-4.21) | 1.01 |
+| Incremental, clean night | 3 | 1.69 (1.62-1.81) | 3.12 (3.01-3.28) | **1.85** |
+| Incremental, corrected night | 3 | 2.54 (2.37-2.67) | 3.03 (2.92-3.18) | **1.19** |
+| Full, corrected night | 3 | 4.92 (4.70-5.48) | 4.75 (4.58-5.17) | 0.97 |

@@ -10,7 +10,7 @@
 Refusing the disk was rejected: a worker whose directory was erased while it ran could then not start.
 
 **Failed attempt.** The first fix omitted `quarantine/`, and took any directory with `segments/` for a worker's. A tester (a model) lost files both ways.
-Now only a replica's name or a worker's state shows that.
+Now only a replica's name or a worker's state shows that. That version missed plain files with such names, which another tester (a model) found.
 
 **Cost.** None.
 

@@ -124,18 +124,22 @@ def test_a_disk_of_another_cluster_is_moved_aside(start_cluster, process_id):
     assert {path.name for path in moved_directory.iterdir()} == foreign_names
 
 
-def test_a_first_start_keeps_the_files_of_other_programs(start_cluster):
+@pytest.mark.parametrize("is_nested", [True, False])
+def test_a_first_start_keeps_the_files_of_other_programs(start_cluster, is_nested):
     cluster = start_cluster(2)
     cluster.run_command("cluster", "down")
     data_directory = cluster.get_data_directory("worker-1")
     shutil.rmtree(data_directory)
     names = ["batches", "groups", "incoming", "other", "quarantine", "scratch", "segments", "summaries", "trash"]
     for name in names:
-        (data_directory / name).mkdir(parents=True)
-        (data_directory / name / "flows.csv").write_text(name)
+        path = data_directory / name / ("flows.csv" if is_nested else "")
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(name)
     cluster.run_command("cluster", "up")
     rows = generate_rows(100, seed=0)
     ingest_rows(cluster, "events", rows)
     assert_dataset_equals(cluster, "events", [rows])
-    assert sorted(path.read_text() for path in data_directory.rglob("flows.csv")) == names
-    assert [path.parent.name for path in data_directory.glob("*/flows.csv")] == ["other"]
+    (foreign_directory,) = data_directory.glob("foreign-*")
+    for name in names:
+        directory = data_directory if name == "other" else foreign_directory
+        assert (directory / name / ("flows.csv" if is_nested else "")).read_text() == name

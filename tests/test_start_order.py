@@ -34,7 +34,8 @@ def test_recover_ends_if_the_workers_answer_after_the_first_old_member_has_start
     for command in start_processes(worker_ids):
         cluster.finish_command(command)
     gate.release_thread()
-    assert cluster.run_json("cluster", "recover")["was_rebuilt"]
+    report = cluster.run_json("cluster", "recover")
+    assert (report["was_rebuilt"], report["is_metadata_replaced"]) == (True, False)
     assert_dataset_equals(cluster, "t", tables)
 
 

@@ -85,6 +85,7 @@ std::vector<Path> list_occupied_directories(const Path& directory) {
   std::vector<Path> paths;
   for (const char* name : kWorkerDirectoryNames) {
     std::error_code absent_directory;
+    if (std::filesystem::is_regular_file(directory / name, absent_directory)) paths.push_back(directory / name);
     for (const auto& entry : std::filesystem::directory_iterator(directory / name, absent_directory)) {
       if (std::regex_match(entry.path().filename().native(), replica_pattern)) return {};
       if (!std::ranges::contains(paths, directory / name)) paths.push_back(directory / name);
