@@ -118,6 +118,16 @@ def test_a_log_grows_after_its_duplicate_was_undone(cluster):
         assert status == 0
 
 
+@mark_open_bug("release 0.4.0 kept no list of a file's retractions, and their ingests are forgotten")
+def test_a_forgotten_retraction_in_several_files_is_noticed(cluster):
+    spool = make_spool(cluster, "retracted_in_parts")
+    forget_ingests(cluster, spool.dataset)
+    status, _ = try_store_file(spool, "log.csv", [1, 2, 3, 4])
+    values = read_net_values(spool)
+    with raise_as_bug():
+        assert status == 2 or values == [1, 2, 3, 4]
+
+
 def test_a_duplicate_whose_id_has_the_form_of_a_generated_one_is_suspected(cluster):
     assert (
         CONDITIONAL_REMEDY in try_store_file(make_spool(cluster, "hexadecimal_duplicate"), "log.csv", [1, 2, 3, 4])[1]
