@@ -9,7 +9,7 @@ status 0, and doubles `bytes`. So does `--skip-stored` on a copy at another path
 `--skip-stored` also recognizes an unchanged path, inode, size and times. Any other fix that changes a stored value should have the same effect.
 
 **Fix.** An ingest refuses a file that has the bytes, but not the records, of a live version from before feature version 7 at any path of its input. That covers
-an unchanged or touched file, and a rotated log whose successor is in the input. With `--set`, only an unchanged file counts, since a first version refused a nightly file with the same bytes (SP11, found by another model).
+an unchanged or touched file, and a rotated log whose successor is in the input. With `--set`, only an unchanged file counts at its own path (TF12), since a first version refused a nightly file with the same bytes (SP11, found by another model).
 
 **Cost.** Storing such a file, or any unchanged object, a second time with another `--map` needs a new `--batch-id`.
 

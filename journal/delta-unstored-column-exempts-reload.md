@@ -11,13 +11,13 @@ stores them twice too.
 **Fix.** A new file is also compared by its records, which have only the dataset's columns. It is refused, or skipped as a repeat, if it has the first record of a live stored file that has left its
 table. The [list of first records](large-retraction-is-missed.md) finds those without the log. So this also covers an expired deletion, a vacuumed file and a change of the partition columns (TC6).
 
-A first version refused the appends of a table whose records recur (SP9, found by another model). A record that another current file has is therefore no evidence. That version also looked up the matches of each new file separately, which took 32 s for 500 files (SP15). The next read the current files with a new file's partition values (TF1, TF2).
+A first version refused the appends of a table whose records recur (SP9, found by another model). A record that another current file has is therefore no evidence. That version also looked up the matches of each new file separately, which took 32 s for 500 files (SP15). The next read the current files with a new file's partition values (TF1, TF2), and failed on a file without the dataset's columns (TF8).
 
 **Rejected by reasoning.** Ignoring the ranges and partitions of the columns that the dataset lacks. A table's `day` is often the only column that separates its appends from its deleted files,
 and each append would then be refused until the deleting commit expires.
 
 **Cost.** An ingest of new Delta Lake files reads the index, 0.9 s beside 100,000 files instead of 0.07 s, and reads each new file once more per schema. An append of 10 million rows took 2.1 to 2.6 s instead of 0.9 s. After a match it reads current files until one has the record. An append is refused if such a record returns after it has left all current files.
 
-**Open.** A reload that lacks the first record of each deleted file, or that follows a move of the table. Listing all sampled records of the files that have left the table is left to try.
+**Open.** A reload that lacks the first record of each deleted file, or that follows a move of the table. A follower also stores the other files of a reload whose first record it has refused (TF7). Listing all sampled records of the files that have left the table is left to try.
 
 **Tests.** `test_a_reload_that_the_log_does_not_show_is_refused` in `tests/test_ingest_delta_reloads.py`, and an expected failure in `tests/test_open_table_finds.py`.

@@ -14,7 +14,7 @@ whether it has any record, and takes expired or deleted records for retracted on
 **Fix.** The lookup is inverted. The leader lists the first record's checksum of every version, shard by shard. A file of over 128 retractions adds each record
 that is in this list to its sample. A retraction that cancels a whole file has its first record, so none is missed.
 
-The same model run showed that a later ingest of the whole file ended the effect of such a retraction, even if an undo or a retraction had offset that ingest. It no longer does.
+The same model run showed that a later ingest of the whole file ended the effect of such a retraction, even if an undo or a retraction had offset that ingest. It no longer does, also if the log has grown (TF10).
 
 **Cost.** One read of the index per ingest with such a file: 260,000 retractions beside 100,000 files took 1.0 s instead of 0.2 s, on a busy host. The registry grows by 8 bytes
 per cancelled file. A log with a constant first row is refused after a large retraction that has this row and equals no stored file.

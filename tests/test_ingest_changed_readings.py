@@ -77,3 +77,14 @@ def test_a_copy_is_not_stored_again_with_other_values(unfinalized_cluster):
     record_count = cluster.run_json("dataset", "describe", "reread")["record_count"]
     with raise_as_bug():
         assert record_count == 1
+
+
+def test_a_rotated_file_with_an_unchanged_constant_is_not_stored_again(unfinalized_cluster):
+    spool, options = Spool(unfinalized_cluster), ["--set", "exporter_id=4"]
+    path = spool.directory / "log.json"
+    path.write_text(format_lines(FLOW | {"sampling_rate": 1000, "out_bytes": 10}))
+    spool.run_ingest("--keep", "out_bytes", "--no-scale-column", "out_bytes", *options)
+    unfinalized_cluster.run_command("cluster", "finalize")
+    path.rename(path.with_name("log-1.json"))
+    path.write_text(format_lines(FLOW | {"sampling_rate": 1000, "out_bytes": 20}))
+    assert "is now read with other values" in spool.get_error("--skip-stored", *options)

@@ -142,3 +142,19 @@ def test_appends_with_a_recurring_record_follow_the_deletion_of_a_partition(clus
             table.write_commit({f"{day}-{site}.parquet": values}, partitionValues={"day": str(day), "site": site})
         table.store_new("--drop", "day")
     assert table.read_values() == sorted([1, 2, 3, 5, 5, 5] * 2)
+
+
+def test_an_append_ignores_an_unreadable_file_outside_its_input(cluster):
+    table = DeltaTable(cluster)
+
+    def write_partition(name, **columns):
+        pq.write_table(pa.table(columns), table.directory / name)
+        table.write_commit({name: []}, partitionValues={"day": name})
+
+    write_partition("unstored", n=[9])
+    for day, values in enumerate([[5, 1], [2, 5], [3, 5]]):
+        if day == 2:
+            table.write_commit(removed=["0"])
+        write_partition(str(day), n=values, m=[0, 0])
+        cluster.run_command("ingest", table.dataset, table.directory / str(day), "--skip-stored", "--drop", "day")
+    assert table.read_values() == [1, 2, 3, 5, 5, 5]

@@ -494,3 +494,15 @@ def test_a_longer_file_beside_a_stored_one_with_a_long_path_is_refused(spool):
     rename_file(spool, f"{name}/a.csv", f"{name}/b.csv")
     store_file(spool, f"{name}/b.csv", [1, 2, 3])
     assert spool.read_values() == [1, 2, 3]
+
+
+def test_a_grown_log_omits_no_rows_that_an_undo_has_removed(cluster):
+    spool = Spool(cluster)
+    store_file(spool, "other.csv", [7])
+    store_file(spool, "log.csv", [1, 2], "--batch-id", "first")
+    retract_files(spool, {"x": [1, 7, 2]})
+    spool.cluster.run_command("ingest", spool.dataset, spool.directory / "log.csv", "--batch-id", "second")
+    store_file(spool, "log.csv", [1, 2, 3, 4])
+    undo_batch(spool, "first")
+    status, _ = try_store_file(spool, "log.csv", [1, 2, 3, 4, 5])
+    assert status == 2

@@ -8,6 +8,8 @@ import pytest
 from support.commands import try_command
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_delta_history import DeltaTable, append_values, delete_oldest_file
+from test_ingest_follow import stop_follower
+from test_ingest_follow_faults import read_first_line
 
 
 @pytest.fixture
@@ -72,3 +74,16 @@ def test_a_rewritten_partition_replaces_its_batch_after_the_commit_has_expired(t
     with raise_as_bug():
         assert "the input lacks" not in result.stderr
     assert result.returncode == 0
+
+
+@mark_open_bug("only the file with the deleted file's first record is refused")
+def test_a_follower_stores_no_file_of_a_refused_reload(table):
+    table.write_commit({"a": [1, 2, 3, 4]}, partitionValues={"load": "1"})
+    table.store_new("--drop", "load")
+    table.write_commit(removed=["a"])
+    table.write_commit({"b": [2, 1], "c": [4, 3]}, partitionValues={"load": "2"})
+    table.write_commit({"d": [9]}, partitionValues={"load": "3"})  # The follower then prints a receipt.
+    follower = table.start_ingest("--follow", "--interval", 0.1)
+    read_first_line(follower.stdout)
+    stop_follower(table, follower)
+    check_values_are_unique(table)

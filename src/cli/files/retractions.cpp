@@ -66,7 +66,8 @@ std::vector<RegistryKey> list_sample_page_keys(const FileVersion& retraction) {
 }
 
 // Exists, in each schema, for a grown file with a TrackedFile::defaulted_prefix, which its version has as
-// `record_count` and `added_column_count`. It has no version once the file was stored in full.
+// `record_count` and `added_column_count`. With `is_appended`, its ingest has since stored the file in full, so it
+// applies only after the undo of that one.
 RegistryKey make_defaulted_prefix_key(RecordDigest digest) {
   return hash_key_text(format_text("defaulted prefix {} {}", digest.count, digest.checksum));
 }
@@ -75,7 +76,8 @@ const FileVersion* fetch_defaulted_prefix(RecordDigest digest, RegistryView& reg
   const RegistryKey key = make_defaulted_prefix_key(digest);
   registry.fetch_entries({&key, 1});
   const RegistryMatch* match = registry.find_entry(key);
-  return match == nullptr || match->is_undone || !match->version ? nullptr : &*match->version;
+  return match != nullptr && match->version && match->version->is_appended == match->is_undone ? &*match->version
+                                                                                               : nullptr;
 }
 
 // Returns the --set options that give the default to the added columns after the first `added_column_count`.
@@ -456,8 +458,12 @@ std::vector<RegistryEntry> list_retraction_entries(std::span<const TrackedFile> 
         entries.push_back(
             {prefix_key,
              FileVersion{.added_column_count = prefix->second, .record_count = prefix->first, .ingest_id = ingest_id}});
-      } else if (registry.find_entry(prefix_key) != nullptr) {
-        entries.push_back({.key = prefix_key});
+      } else if (const RegistryMatch* match = registry.find_entry(prefix_key);
+                 match != nullptr && match->version && match->version->is_appended == match->is_undone) {
+        FileVersion version = *match->version;
+        version.ingest_id = ingest_id;
+        version.is_appended = true;
+        entries.push_back({prefix_key, std::move(version)});
       }
       std::set<RecordDigest> stored_digests;
       for (const std::multiset<RecordDigest>& digests : list_cancelling_sets(records.make_version(), registry)) {

@@ -299,8 +299,10 @@ void check_readings_unchanged(std::span<const TrackedFile> files, const Registry
     const bool has_same_bytes =
         version.size == file.status->size &&
         (version.size <= 2 * kFileSampleBytes || version.first_record_checksum != records.first_checksum);
-    // With --set, the same bytes can be written again for other records.
-    const bool is_same_file = version.status_hash == file.status->hash || (has_same_bytes && options.constants.empty());
+    // With --set, the same bytes can be written to one path again for other records.
+    const RegistryMatch* previous = find_path_version(file, registry);
+    const bool may_be_new = !options.constants.empty() && previous != nullptr && &previous->version.value() == &version;
+    const bool is_same_file = version.status_hash == file.status->hash || (has_same_bytes && !may_be_new);
     check_input(!is_same_file || version.checksum == records.checksum,
                 "{} has the bytes that {} stored, but is now read with other values, so nothing is stored; {}, pass a "
                 "new --batch-id with --replace to correct it, or only a new --batch-id to store it twice",

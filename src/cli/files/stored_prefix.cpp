@@ -86,7 +86,7 @@ bool may_be_retracted(const TrackedFile& file, std::span<const FileVersion* cons
   int64_t stored_count = counts.get_min_count(1);
   for (const auto [earlier, later] : whole_versions | std::views::pairwise) {
     if (earlier->retraction_count < later->retraction_count &&
-        has_cancelling_retractions(file, *earlier, later->retraction_count, last_version, counts, index, registry,
+        has_cancelling_retractions(file, *earlier, later->retraction_count, *earlier, counts, index, registry,
                                    options) &&
         --stored_count <= 0)
       return true;

@@ -151,7 +151,7 @@ void remove_recurring_sources(std::vector<FileVersion>& sources, const TrackedFi
       continue;
     TrackedFile current_file(std::move(input), file.is_retraction());
     if (!current_file.status) continue;
-    DigestingReader(options, {&current_file, 1}).read_new_records(1, [&](Block& block) {
+    const auto remove_sources = [&](Block& block) {
       std::map<uint32_t, std::vector<uint64_t>> checksums;  // By added_column_count.
       std::erase_if(sources, [&](const FileVersion& source) {
         const auto [entry, is_new] = checksums.try_emplace(source.added_column_count);
@@ -161,7 +161,13 @@ void remove_recurring_sources(std::vector<FileVersion>& sources, const TrackedFi
         return std::ranges::binary_search(entry->second, source.first_record_checksum);
       });
       return BlockChecksums();
-    });
+    };
+    try {
+      DigestingReader(options, {&current_file, 1}).read_new_records(1, remove_sources);
+    } catch (const Error& error) {
+      // A file outside the input need not have the dataset's columns.
+      if (error.get_code() != ErrorCode::kInvalidInput) throw;
+    }
   }
 }
 
