@@ -1,0 +1,11 @@
+# The undo of an ingest in full does not restore a log's defaulted prefix
+
+**Found by** the ingest tester (a model).
+
+**Symptom.** A log grows across `add-column`, is stored in full by mistake, and that batch is undone. A retraction of the whole log is then accepted, and leaves its first row with a count of 1 under the default value and of -1 under the file's value. Without the ingest in full it is refused. dd269f00 reopened this case.
+
+**Cause.** `list_retraction_entries` overwrites the entry with one that has no version and no ingest ID.
+
+**State.** Open, no fix tried.
+
+**Test.** `test_a_defaulted_prefix_outlasts_an_undone_ingest_in_full` in `tests/test_open_registry_finds.py`, an expected failure.
