@@ -6,6 +6,8 @@
 
 **Cause.** `check_readings_unchanged` requires `options.constants.empty()`, also for a file at another path, which cannot be one that was rewritten for another constant.
 
-**State.** Open, no fix tried.
+**Fix.** `--set` exempts only a file at the path of the stored version.
 
-**Test.** `test_a_rotated_file_with_an_unchanged_constant_is_not_stored_again` in `tests/test_open_registry_finds.py`, an expected failure.
+**Cost.** None.
+
+**Test.** `test_a_rotated_file_with_an_unchanged_constant_is_not_stored_again` in `tests/test_ingest_changed_readings.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `remove_recurring_sources` reads the table's other current files and lets their errors escape. `SourceComparison::add_source` catches such errors.
 
-**State.** Open, no fix tried.
+**Fix.** A file outside the input that cannot be read exempts no record.
 
-**Test.** `test_an_append_ignores_an_unreadable_file_outside_its_input` in `tests/test_open_registry_finds.py`, an expected failure.
+**Cost.** None.
+
+**Test.** `test_an_append_ignores_an_unreadable_file_outside_its_input` in `tests/test_ingest_delta_reloads.py`.

@@ -8,4 +8,4 @@
 
 **State.** Open, no fix tried.
 
-**Test.** `test_a_follower_stores_no_file_of_a_refused_reload` in `tests/test_open_registry_finds.py`, an expected failure.
+**Test.** `test_a_follower_stores_no_file_of_a_refused_reload` in `tests/test_open_table_finds.py`, an expected failure.

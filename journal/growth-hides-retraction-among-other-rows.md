@@ -6,6 +6,8 @@
 
 **Cause.** `has_enough_records` compares the retraction with the record count of the last version.
 
-**State.** Open, no fix tried.
+**Fix.** A retraction is compared with the version that preceded it.
 
-**Test.** `test_a_grown_log_omits_no_rows_that_an_undo_has_removed` in `tests/test_open_registry_finds.py`, an expected failure.
+**Cost.** None.
+
+**Test.** `test_a_grown_log_omits_no_rows_that_an_undo_has_removed` in `tests/test_ingest_version_history.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `list_retraction_entries` overwrites the entry with one that has no version and no ingest ID.
 
-**State.** Open, no fix tried.
+**Fix.** The entry keeps the prefix and the ID of the ingest in full, and applies again after its undo.
 
-**Test.** `test_a_defaulted_prefix_outlasts_an_undone_ingest_in_full` in `tests/test_open_registry_finds.py`, an expected failure.
+**Cost.** None.
+
+**Test.** `test_a_defaulted_prefix_outlasts_an_undone_ingest_in_full` in `tests/test_ingest_retractions.py`.
