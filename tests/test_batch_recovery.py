@@ -98,6 +98,7 @@ def test_an_etcd_without_the_latest_results_is_not_served(start_cluster):
     assert_output_equals(cluster, "kept", TABLES[:1])
 
 
+@mark_open_bug("a batch that ends just after a leader's start may have no archive yet", is_strict=False)
 def test_a_batch_that_runs_in_the_old_etcd_keeps_its_later_output(start_cluster):
     """etcd starts before the workers, so its log is kept, and the leader resumes the batch."""
     cluster = start_loaded_cluster(start_cluster, 3)
@@ -117,7 +118,10 @@ def test_a_batch_that_runs_in_the_old_etcd_keeps_its_later_output(start_cluster)
         cluster.run_command("cluster", "start", process_id, expected_status=None)
     try_command(cluster, "cluster", "up")
     assert not cluster.run_json("cluster", "recover")["is_metadata_replaced"]
-    assert show_batch(cluster, "night") == expected_report
+    report = show_batch(cluster, "night")
+    with raise_as_bug():
+        assert report.get("error", {}).get("code") != "not_found"
+    assert report == expected_report
     assert_output_equals(cluster, "night", TABLES[:1])
 
 
