@@ -9,6 +9,7 @@ from support.cluster import wait_until
 FLAGS = [
     *("--disable-gpu", "--disable-quic", "--no-first-run", "--no-proxy-server", "--disable-sync"),
     *("--disable-background-networking", "--disable-component-update", "--remote-debugging-pipe"),
+    "--explicitly-allowed-ports=10080",  # Chromium blocks it, and a cluster can draw it.
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
 ]
 

@@ -157,12 +157,12 @@ void CatalogLog::run_write_loop(const std::stop_token& stop_token) {
   }
 }
 
-// The history then takes at most twice the space of the catalog, and each change is rewritten O(1) times.
+// The history then takes less than twice the space of the catalog, and each change is rewritten O(1) times.
 bool CatalogLog::is_checkpoint_due() const {
   if (evaluate_failpoint("catalog.skip_checkpoint")) return false;
   const bool is_migration_due = migration_index_ && durable_position_.index > *migration_index_;
   return !is_checkpoint_running_ &&
-         (is_migration_due || durable_size_ - checkpoint_size_ > std::max(checkpoint_size_, kMinLogBytes) ||
+         (is_migration_due || durable_size_ - checkpoint_size_ > std::max(checkpoint_size_ / 4 * 3, kMinLogBytes) ||
           key_prefixes_.size() > kMaxKeyPrefixCount);
 }
 
