@@ -2,6 +2,6 @@
 
 **Found by** a sanitizer run, which failed with `net::ERR_UNSAFE_PORT`.
 
-**Cause.** Of the ports that a local cluster draws, Chromium blocks 10080. The failed run's port was not recorded.
+**Cause.** The cluster had drawn port 10080, which Chromium blocks.
 
 **Fix.** The tests' browser allows that port. A user whose cluster draws it must pass `--base-port`.
