@@ -41,7 +41,7 @@ class RestartableExporter:
         )
         self.night.exporter_stack.enter_context(process)
         self.night.exporter_stack.callback(process.kill)
-        assert b"started" in process.stdout.readline()
+        assert any(b"started" in line for line in process.stdout)  # Another thread can log first.
         self.pid = ProcessId(process.pid)
         self.restore_pid()
         return process

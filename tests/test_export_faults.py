@@ -143,7 +143,7 @@ def run_exporters_in(cluster, parent_directory):
             )
             stack.enter_context(process)
             stack.callback(process.kill)
-            assert b"started" in process.stdout.readline()
+            assert any(b"started" in line for line in process.stdout)  # Another thread can log first.
             cluster.known_processes[exporter["id"]]["pid"] = ProcessId(process.pid)
         yield
 
