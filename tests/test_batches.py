@@ -194,7 +194,7 @@ def test_rerun_reads_the_same_snapshot_for_unsuccessful_jobs(cluster):
 
 
 def test_cancelled_batch_leaves_no_scratch_files(cluster):
-    cluster.set_failpoint("task.round.before_report", "sleep 1000")
+    cluster.set_failpoint("task.round.before_report", "sleep 10000")  # A sanitized client can take seconds to cancel.
     batch_id = run_manifest(cluster, {"jobs": [SORT]}, "--no-wait")["batch_id"]
 
     def list_scratch_files():
