@@ -20,6 +20,9 @@ constexpr double kMinFixedOutputMoveGainSeconds = 3;
 // A further task on a worker is assumed to cost this time, plus this share of a worker's time for the whole scan.
 constexpr double kTaskOverheadSeconds = 0.25;
 constexpr double kTaskOverheadShare = 0.01;
+// A unit that has left n tasks before they claimed any unit stays in the next such task for 2^n times this time.
+// Otherwise it moves for ever among workers whose tasks take longer to start than a move does.
+constexpr double kMoveBackoffSeconds = 0.5;
 // Bounds the work of one rebalancing step.
 constexpr size_t kMaxRebalancedTaskCount = 32;
 // A task gets backups if it has not advanced for this time and this share of the scan's duration.
@@ -163,7 +166,7 @@ class ScanTargets {
         has_fixed_output_size ? kMinFixedOutputMoveGainSeconds : kMinMoveGainSeconds, kMinMoveGainShare * load.seconds);
     std::vector<uint32_t> moved_units;
     for (const auto& [unit, item] : std::views::zip(units, items) | std::views::reverse) {
-      if (item.candidates.empty()) continue;
+      if (item.candidates.empty() || is_in_backoff(task, unit)) continue;
       ScanLoad& other_load = loads_[find_earliest_candidate(item, loads_)];
       const double end_seconds = other_load.estimate_end_seconds(item.record_count);
       if (!targets_[index].is_avoided && end_seconds + min_gain_seconds > load.seconds) continue;
@@ -182,6 +185,12 @@ class ScanTargets {
     bool is_avoided = false;
     const ScheduledTask* task = nullptr;  // A running task to which units can be added.
   };
+
+  bool is_in_backoff(const ScheduledTask& task, uint32_t unit) const {
+    const auto recall_count = static_cast<int>(task.get_first_stage().get_recall_count(unit));
+    return task.progress.claimed_unit_count == 0 && recall_count > 0 &&
+           convert_to_seconds(graph_.get_time().now - task.assign_time) < std::ldexp(kMoveBackoffSeconds, recall_count);
+  }
 
   const TaskGraph& graph_;
   std::span<const Stage* const> stages_;

@@ -41,8 +41,9 @@ class Stage {
   void record_repeated_task() { ++repeated_task_count_; }
   void record_recall(uint32_t task_index) {
     ++recall_count_;
-    ++task_recall_counts_[task_index];
+    record_unit_recall(task_index);
   }
+  void record_unit_recall(uint32_t unit) { ++task_recall_counts_[unit]; }
   uint32_t get_recall_count(uint32_t task_index) const {
     return task_recall_counts_.contains(task_index) ? task_recall_counts_.at(task_index) : 0;
   }

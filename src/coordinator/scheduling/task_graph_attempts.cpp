@@ -86,6 +86,9 @@ void TaskGraph::add_scan_units(const ScheduledTask& task, std::span<const uint32
 
 void TaskGraph::request_unit_removal(const ScheduledTask& task, std::vector<uint32_t> units) {
   std::ranges::sort(units);
+  if (task.progress.claimed_unit_count == 0) {
+    for (const uint32_t unit : units) get_mutable(task.get_first_stage()).record_unit_recall(unit);
+  }
   tasks_.find_task(task.id)->pending_removal_id = ++last_id_;
   send_command(task.worker, ScanUpdate{.task_id = task.id, .removal_id = last_id_, .removed_units = std::move(units)});
 }

@@ -2,6 +2,7 @@
 // until it has preempted them.
 #include <gmock/gmock.h>
 
+#include "coordinator/full_replica_directory.h"
 #include "coordinator/scheduling/scheduler_core.h"
 
 namespace tercet {
@@ -15,16 +16,6 @@ constexpr WorkerId kLostWorker = 1;
 constexpr size_t kWorkerCount = 3;
 constexpr uint32_t kThreadCount = 2;
 constexpr size_t kTaskSlotCount = 2 * kWorkerCount * kThreadCount;
-
-// Every worker holds every group.
-class FullReplicaDirectory final : public ReplicaDirectory {
- public:
-  std::vector<std::vector<WorkerId>> list_replicas(std::span<const GroupId> groups) const override {
-    return {groups.size(), {1, 2, 3}};
-  }
-  void report_bad_replica(GroupId, WorkerId) override {}
-  SegmentPlacement place_output_segment(const std::string&, WorkerId) override { return {}; }
-};
 
 class RecoveryPlacementTest : public testing::Test {
  protected:
