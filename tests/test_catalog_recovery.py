@@ -431,7 +431,9 @@ def test_no_change_is_lost_around_a_checkpoint(start_cluster, action):
         tables.append(generate_rows(2_000, len(tables)))
         ingest_rows(cluster, "t", tables[-1])
 
-    wait_until(lambda: ingest_table() or not failpoint_path.exists(), "the leader starts a checkpoint")
+    while failpoint_path.exists():
+        assert len(tables) < 100, "the leader starts no checkpoint"
+        ingest_table()
     for _ in range(3):
         ingest_table()
     time.sleep(1)
