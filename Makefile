@@ -47,8 +47,9 @@ run-tests: build-all
 	$(MAKE) --no-print-directory -j $(TEST_PROCESSES) run-unit-tests run-cluster-tests
 
 # The JUnit reports have each test's time.
+UNIT_TEST_PROCESSES ?= $(TEST_PROCESSES)
 run-unit-tests:
-	ctest --test-dir $(BUILD_DIRECTORY) -j $(TEST_PROCESSES) --output-on-failure --output-junit unit-tests.xml
+	ctest --test-dir $(BUILD_DIRECTORY) -j $(UNIT_TEST_PROCESSES) --output-on-failure --output-junit unit-tests.xml
 
 # Idle OpenBLAS threads spin.
 run-cluster-tests:
@@ -107,6 +108,8 @@ sanitize: export UBSAN_OPTIONS := $(ASAN_OPTIONS):print_stacktrace=1
 sanitize: export TSAN_OPTIONS := $(ASAN_OPTIONS):suppressions=$(CURDIR)/tests/thread-sanitizer-suppressions.txt
 # The miss-rate tests repeat one code path; `make test` runs their 1,000 seeds.
 sanitize: export TERCET_SEED_COUNT := 100
+# Sanitized unit tests compute for minutes, which would starve the first cluster tests.
+sanitize: export UNIT_TEST_PROCESSES := $(shell echo $$((($(TEST_PROCESSES) + 1) / 2)))
 sanitize:
 	rm -rf $(REPORT_DIRECTORY) && mkdir -p $(REPORT_DIRECTORY)
 	$(MAKE) run-tests $(SANITIZED_BUILD) TESTS="$(SANITIZED_TESTS)"; \

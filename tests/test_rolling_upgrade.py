@@ -157,7 +157,7 @@ def test_finalize_needs_every_process_and_then_excludes_the_old_version(small_cl
 
 
 def test_a_batch_waits_past_its_stall_timeout_for_workers_of_its_version(small_cluster, tmp_path):
-    cluster, stall_timeout_seconds = small_cluster, 5
+    cluster, stall_timeout_seconds = small_cluster, 20  # All restarts must fit into 11 times this.
     restart_processes(cluster, ["coordinator-0"], NEW)
     cluster.wait_until_healthy()
     manifest_path = cluster.write_json({"jobs": JOBS[1:], "stall_timeout_seconds": stall_timeout_seconds})
