@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/feature_version.h"
+#include "catalog/dataset_history.h"
 #include "catalog/file_registry.h"
 #include "record/checksum.h"
 #include "record/schema.h"
@@ -34,9 +35,12 @@ struct IngestProvenance {
 struct RegistryPosition {
   uint64_t change_index = 0;
   uint64_t created_sequence = 0;  // Of the dataset; 0 if it did not exist.
+  SinceVersion<7> since_version_7;
+  std::optional<HistoryPosition> history;  // At `change_index`, which a restore or a recovery can use again.
 };
 
-// It is *stale* if the entry of one of `keys` has changed since `position`, or if that dataset was dropped.
+// It is *stale* if the entry of one of `keys` has changed since `position`, if that dataset was dropped, or if the
+// catalog's history no longer includes `position`.
 struct RegistryGuard {
   RegistryPosition position;
   std::vector<RegistryKey> keys;

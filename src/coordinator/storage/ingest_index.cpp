@@ -390,12 +390,15 @@ std::optional<IndexValue> IngestLookup::find_registry_entry(const RegistryKey& k
 }
 
 bool IngestLookup::is_guard_stale(const RegistryGuard& guard) {
-  const auto [change_index, created_sequence] = guard.position;
-  const Dataset* dataset = index_.catalog_.get_catalog().find_dataset(dataset_);
-  if (created_sequence != 0 && (dataset == nullptr || dataset->created_sequence != created_sequence)) return true;
+  const RegistryPosition& position = guard.position;
+  const DatasetCatalog& catalog = index_.catalog_.get_catalog();
+  if (position.history && !catalog.shares_history(*position.history)) return true;
+  const Dataset* dataset = catalog.find_dataset(dataset_);
+  if (position.created_sequence != 0 && (dataset == nullptr || dataset->created_sequence != position.created_sequence))
+    return true;
   expect_lookups(guard.keys, {});
   return std::ranges::any_of(
-      guard.keys, [&](const RegistryKey& key) { return find_registry_entry(key, change_index).has_value(); });
+      guard.keys, [&](const RegistryKey& key) { return find_registry_entry(key, position.change_index).has_value(); });
 }
 
 std::optional<IndexValue> IngestLookup::find_file(const InputFileDigest& digest) {

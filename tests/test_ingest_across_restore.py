@@ -1,0 +1,63 @@
+"""An ingest that read the file registry before a restore does not rely on it afterwards."""
+
+import shutil
+import signal
+import subprocess
+
+from support.cluster import read_process_state, wait_until
+from test_ingest_skip_stored import Spool
+
+
+def take_backup(cluster):
+    cluster.stop_cluster()
+    subprocess.run(["cp", "-aLT", cluster.cluster_directory, directory := cluster.create_path()], check=True)
+    cluster.run_command("cluster", "up")
+    return directory
+
+
+def restore_backup(cluster, directory):
+    cluster.stop_cluster()
+    shutil.rmtree(cluster.cluster_directory)
+    directory.rename(cluster.cluster_directory)
+    cluster.run_command("cluster", "up")
+
+
+def pause_after_selection(cluster, spool):
+    cluster.set_failpoint("ingest.after_selection", "once pause")
+    ingest = spool.start_ingest("--skip-stored")
+    wait_until(lambda: read_process_state(ingest.pid) == "T", "the ingest stops at ingest.after_selection")
+    return ingest
+
+
+def test_a_grown_file_is_stored_whole_if_the_restore_removed_its_start(start_cluster):
+    spool = Spool(cluster := start_cluster(2))
+    spool.write_file("a.csv", [1])
+    spool.store_new()
+    backup_directory = take_backup(cluster)
+    spool.write_file("log.csv", [2, 3])
+    spool.store_new()
+    spool.write_file("log.csv", [2, 3, 4])
+    ingest = pause_after_selection(cluster, spool)
+    restore_backup(cluster, backup_directory)
+    ingest.send_signal(signal.SIGCONT)
+    cluster.finish_command(ingest)
+    assert spool.read_values() == [1, 2, 3, 4]
+
+
+def test_a_file_is_not_repeated_if_another_run_stored_it_after_the_restore(start_cluster):
+    spool = Spool(cluster := start_cluster(2))
+    spool.write_file("a.csv", [1])
+    spool.store_new()
+    backup_directory = take_backup(cluster)
+    # The abandoned history gets a higher change index than the restored one reaches.
+    for value in range(100, 110):
+        spool.write_file("log.csv", range(100, value + 1))
+        spool.store_new()
+    (spool.directory / "log.csv").unlink()
+    spool.write_file("b.csv", [2])
+    ingest = pause_after_selection(cluster, spool)
+    restore_backup(cluster, backup_directory)
+    spool.store_new()
+    ingest.send_signal(signal.SIGCONT)
+    cluster.finish_command(ingest)
+    assert spool.read_values() == [1, 2]
