@@ -5,6 +5,8 @@ import json
 import pytest
 from support.cluster import get_comparable_results, wait_until
 from support.data import REPOSITORY_DIRECTORY, generate_flows
+from support.failpoint_gate import FailpointBarrier
+from test_retry_charges import run_until_round
 
 from bench.oracle import FLOW_SCHEMA
 
@@ -183,26 +185,33 @@ def test_rerun_reads_the_same_snapshot_for_unsuccessful_jobs(cluster):
     cluster.ingest_table("growing", generate_flows(1000), FLOW_SCHEMA)
     jobs = [RANKS | {"dataset": "growing", "name": name} for name in ("kept", "cancelled")]
     expected = get_comparable_results(cluster.run_checked_batch(jobs))
-    cluster.set_failpoint("task.scan.before_start", "sleep 3000")
+    barrier = FailpointBarrier(cluster, "task.scan.before_start")
     batch_id = run_manifest(cluster, {"jobs": jobs}, "--no-wait")["batch_id"]
+    barrier.wait_for_thread()
     assert cluster.run_json("job", "cancel", f"{batch_id}.1")["state"] == "aborted"
-    cluster.clear_failpoints()
+    barrier.release_thread()
     assert list_states(cluster.run_json("batch", "wait", batch_id, expected_status=4)) == ["succeeded", "aborted"]
     cluster.ingest_table("growing", generate_flows(500, seed=9), FLOW_SCHEMA)
     rerun = cluster.run_json("batch", "rerun", batch_id)
     assert get_comparable_results(rerun) == {"cancelled": expected["cancelled"]}
 
 
-def test_cancelled_batch_leaves_no_scratch_files(cluster):
-    cluster.set_failpoint("task.round.before_report", "sleep 10000")  # A sanitized client can take seconds to cancel.
-    batch_id = run_manifest(cluster, {"jobs": [SORT]}, "--no-wait")["batch_id"]
+@pytest.mark.parametrize(("fields", "pattern"), [({}, "*"), ({"rounds": 2}, "*.chunks")], ids=["memory", "disk"])
+def test_cancelled_batch_leaves_no_scratch_files(cluster, fields, pattern):
+    # The sample round reaches the barrier's failpoint too, before any scratch file exists.
+    process, round_gate = run_until_round(cluster, SORT | fields, 1)
+    barrier = FailpointBarrier(cluster, "task.round.before_report")
+    round_gate.release_thread()
+    barrier.wait_for_thread()
 
-    def list_scratch_files():
-        return list(cluster.cluster_directory.rglob("scratch/*"))
+    def list_scratch_files(pattern):
+        return list(cluster.cluster_directory.rglob(f"scratch/{pattern}"))
 
-    wait_until(list_scratch_files, "a scan has written its output")
-    assert list_states(cluster.run_json("batch", "cancel", batch_id)) == ["aborted"]
-    wait_until(lambda: not list_scratch_files(), "the scratch files are deleted")
+    wait_until(lambda: list_scratch_files(pattern), "a task has written its output")
+    assert list_states(cluster.run_json("batch", "cancel", "held")) == ["aborted"]
+    barrier.release_thread()
+    cluster.finish_batch(process, expected_status=4)
+    wait_until(lambda: not list_scratch_files("*"), "the scratch files are deleted")
 
 
 def test_stored_output_is_deleted_on_request_and_after_its_retention(cluster):

@@ -6,7 +6,9 @@ import json
 import pytest
 from support.cluster import wait_until
 from support.data import generate_flows, generate_links
+from support.failpoint_gate import FailpointBarrier, FailpointGate
 from support.storage import kill_workers
+from test_retry_charges import hold_next_round
 
 from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
 
@@ -96,12 +98,17 @@ def test_straggler_gets_a_backup(cluster):
 
 def test_corrupt_shuffle_files_are_recomputed(cluster):
     job = SORT | {"rounds": 2}  # Without a spare round, the shuffle does not stay in memory.
-    path = cluster.set_failpoint("task.round.before_start", "sleep 500")
     output_directory = cluster.create_path()
     # An earlier test can leave shuffle files, or a penalized worker that gets no scan.
     pattern = "data/worker-*/scratch/*.chunks"
     old_paths = set(cluster.cluster_directory.glob(pattern))
+    sample_gate = FailpointGate(cluster, "round.after_open")
     process = cluster.start_batch([job], output_directory)
+    sample_gate.wait_for_thread()
+    shuffle_gate = hold_next_round(cluster, sample_gate)
+    barrier = FailpointBarrier(cluster, "task.round.before_start")
+    shuffle_gate.release_thread()
+    barrier.wait_for_thread()
 
     def find_shuffle_file():
         new_paths = set(cluster.cluster_directory.glob(pattern)) - old_paths
@@ -111,7 +118,7 @@ def test_corrupt_shuffle_files_are_recomputed(cluster):
     with wait_until(find_shuffle_file, "a worker has written its shuffle file").open("r+b") as file:
         file.seek(100_000)
         file.write(b"\xff" * 64)
-    path.unlink()
+    barrier.release_thread()
     report = cluster.finish_batch(process)
     cluster.oracle.check_batch([job], report, output_directory)
     assert report["jobs"][0]["round_details"][1]["retry_count"] > 0
