@@ -34,3 +34,18 @@ The manual states each of the new behaviors.
 | `output_store_test.cpp`, `record_writer_test.cpp` | Stricter: a reader may not restart, and no wide delta is allowed. |
 | `independent/model.py`, `support/exports.py`, `test_export_replacement.py` | Part names have a key. |
 | `test_deployment.py`, `test_storage_groups.py`, `test_ingest.py`, `etcd_test.h`, `simulated_cluster.h` | Only support code changed. |
+
+## Changes after 4bcf050a
+
+A model read the changed lines of the existing tests, and ran the 100 former cases of the changed and deleted test functions on the new programs, without their marks. 89 passed.
+
+| Former test that fails | Assessment |
+| --- | --- |
+| `add_column`, `retention_answers`, `start_order`, `later_disks`, `upgrade_registry` (two cases) | They asserted a fixed bug's behavior or a former message. The successors check the same data. |
+| `ingest_typed_values`, `2a41:4142::` | These bytes now need an option, and a new test checks both readings. |
+| `export_remedies`, the missed publication | It required the removal at the exporter's first log line. The successor waits for it. |
+| `open_client_finds`, the denied Delta log | Its data files were JSON, which no Delta table has. Parquet files are refused. |
+| `open_readers`, `asa_update` | Unchanged, and still an expected failure. |
+| `open_recovery`, the stopped upgrade | It allowed 7.5 stall timeouts, and the manual states 11. The successor had no bound, and now has one of 60 s. |
+
+`test_ingest_sampling.py` had lost its check that one sampled packet of 1,500 bytes is scaled, and has it again.

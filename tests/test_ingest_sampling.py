@@ -200,6 +200,7 @@ def test_a_synonym_of_the_rate_needs_an_option(preview_files, encode, name):
 def test_multiples_of_the_rate_need_an_option_only_in_a_file_with_an_exports_fields(preview_files, encode):
     rows = [GOFLOW2_FLOW | {"packets": 2 * rate, "bytes": 90 * rate, "sampling_rate": rate} for rate in (100, 2, 1)]
     assert list_values(preview_files(encode(*rows))) == [900_000, 360, 90]
+    assert list_values(preview_files(encode(omit_keys(GOFLOW2_FLOW, "packets") | {"bytes": 1500}))) == [150_000]
     schema = {"time_received_ns": "timestamp", "src_addr": "ip", "dst_addr": "ip"}
     schema |= dict.fromkeys(["packets", "bytes", "sampling_rate"], "u64")
     message = preview_files(encode(*rows), schema=schema, is_refused=True)

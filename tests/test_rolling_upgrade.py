@@ -181,8 +181,10 @@ def test_a_job_aborts_if_the_upgrade_stops(small_cluster):
     restart_processes(cluster, ["coordinator-0"], NEW)
     cluster.wait_until_healthy()
     manifest_path = cluster.write_json({"jobs": JOBS[1:], "stall_timeout_seconds": 1})
-    (report,) = cluster.run_json("run", manifest_path, expected_status=None)["jobs"]
+    batch = cluster.run_json("run", manifest_path, expected_status=None)
+    (report,) = batch["jobs"]
     assert report["state"] == "aborted" and "an upgrade is in progress" in report["error"], report
+    assert batch["elapsed_seconds"] < 60  # By the leader's clock. It waits for at most 11 stall timeouts.
 
 
 @pytest.mark.parametrize(
