@@ -43,6 +43,18 @@ class Export:
         with use_proxy(self.cluster, self.minio, handle_request):
             self.cluster.run_command(*self.command)
 
+    def record_writes(self):
+        """Run the export, and return its requests that change the bucket."""
+        requests = []
+
+        def handle_request(request):
+            if request.method not in ("GET", "HEAD"):
+                requests.append(request)
+            return request.forward_to_server()
+
+        self.run_export(handle_request)
+        return requests
+
     def check_objects(self):
         check_objects(self.cluster, self.minio, self.job, self.report, self.url)
 
@@ -109,15 +121,15 @@ def is_part_deletion(request):
 
 
 def is_part_upload(request):
-    return request.method == "PUT" and "partNumber" in request.path
+    return request.method == "PUT" and "/part-0" in request.path and "partNumber" in request.path
 
 
 def is_completion(request):
-    return request.method == "POST" and "uploadId=" in request.path
+    return request.method == "POST" and "/part-0" in request.path and "uploadId=" in request.path
 
 
 def is_abort(request):
-    return request.method == "DELETE" and "uploadId=" in request.path
+    return request.method == "DELETE" and "/part-0" in request.path and "uploadId=" in request.path
 
 
 def is_manifest_write(request):
@@ -336,12 +348,12 @@ def test_an_outage_during_the_final_check_ends_the_command_at_its_first_job(mini
     assert len(requests) < len(jobs)
 
 
-@pytest.mark.parametrize("is_single_job", [False, True])
-def test_the_advice_after_an_outage_completes_the_batch(minio, url, cluster, is_single_job):
+@pytest.mark.parametrize(("is_single_job", "name"), [(False, "/part-0"), (True, "/part-0"), (False, "/_export.lock")])
+def test_the_advice_after_an_outage_completes_the_batch(minio, url, cluster, is_single_job, name):
     has_outage = threading.Event()
 
     def handle_request(request):
-        if request.method == "POST" and "uploads" in request.path:
+        if request.method == "POST" and name in request.path and "uploads" in request.path:
             has_outage.set()
         return make_error_response(400, "Outage") if has_outage.is_set() else request.forward_to_server()
 

@@ -14,18 +14,16 @@ import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
 import test_bucket_requests
-from support.commands import try_command, try_finish_command
+from support.commands import try_finish_command
 from support.exports import MANIFEST_NAME, store_sort
-from support.open_bugs import mark_open_bug, raise_as_bug
 from support.s3_proxy import make_error_response
-from test_bucket_requests import Export, is_deletion, is_part_upload, use_proxy
+from test_bucket_requests import use_proxy
 from test_export_loss_schedules import SEEDS
-from test_object_storage import JOB, ROW_COUNT, SMALL_JOB, count_listed_rows, generate_rows
+from test_object_storage import JOB, ROW_COUNT, count_listed_rows, generate_rows
 
 # In this cluster, a lock expires as soon as another export requests it.
 minio, url, cluster = test_bucket_requests.minio, test_bucket_requests.url, test_bucket_requests.cluster
 ROUND_COUNT = 2
-LATE_LOCK_REASON = "a late deletion and a late creation of the lock fail the export that holds it"
 SITE_COUNTS = [1, 2, 3, 4]  # Each export has the rows of that many sites.
 
 
@@ -101,7 +99,6 @@ class RequestSchedule:
         return error if fault == "lost_response" else response
 
 
-@mark_open_bug(LATE_LOCK_REASON, is_strict=False)
 @pytest.mark.parametrize("seed", SEEDS)
 def test_the_manifest_always_lists_one_whole_export(cluster, minio, url, seed):
     generator, schedule = random.Random(seed), RequestSchedule(minio, url, seed)
@@ -114,7 +111,6 @@ def test_the_manifest_always_lists_one_whole_export(cluster, minio, url, seed):
     def start_export(report):
         return cluster.start_command("export", report["job_id"], "--output", url)
 
-    conflict_count = 0
     for _ in range(ROUND_COUNT):
         with use_proxy(cluster, minio, schedule.handle_request), contextlib.ExitStack() as stack:
             first_index, processes = len(schedule.published_job_ids), []
@@ -135,44 +131,14 @@ def test_the_manifest_always_lists_one_whole_export(cluster, minio, url, seed):
 
         report = generator.choice(reports)
         with use_proxy(cluster, minio, handle_request):
-            while (result := try_finish_command(start_export(report), 120)).returncode != 0:
-                assert "tercet: another export is writing" in result.stderr and conflict_count < 10, result.stderr
-                conflict_count += 1
+            cluster.finish_command(start_export(report))
         manifest_text = schedule.manifest_text
         schedule.apply_late_requests(len(schedule.late_requests) // 2)
         assert schedule.violations == []
         assert (schedule.published_job_ids[-1], schedule.manifest_text) == (report["job_id"], manifest_text)
         schedule.check_rows()
-        assert count_listed_rows(minio, url) == report["result"]["record_count"]
+        assert count_listed_rows(minio, url) == report["result"]["record_count"], minio.list_names(url)
     schedule.apply_late_requests(len(schedule.late_requests))
     assert (schedule.violations, schedule.manifest_text) == ([], manifest_text)
-    assert count_listed_rows(minio, url) == report["result"]["record_count"]
+    assert count_listed_rows(minio, url) == report["result"]["record_count"], minio.list_names(url)
     assert schedule.delayed_count > 0
-    with raise_as_bug():
-        assert conflict_count == 0
-
-
-@mark_open_bug(LATE_LOCK_REASON)
-def test_late_requests_for_the_lock_fail_no_running_export(cluster, minio, url):
-    export, requests, lock = Export(cluster, minio, url, JOB), [], threading.Lock()
-
-    def record_request(request):
-        if request.path.endswith("/_export.lock") and request.headers["If-None-Match"]:
-            requests.append(request)
-        elif is_deletion(request) and b"/_export.lock<" in request.body:
-            requests.insert(0, request)
-        return request.forward_to_server()
-
-    def handle_request(request):
-        with lock:
-            while is_part_upload(request) and requests:
-                assert requests.pop(0).forward_to_server()[0] == 200
-            return request.forward_to_server()
-
-    export.run_export(record_request)
-    assert len(requests) == 2
-    with use_proxy(cluster, minio, handle_request):
-        result = try_command(cluster, "export", store_sort(cluster, SMALL_JOB)["job_id"], "--output", url)
-    assert result.returncode == 0 or "another export is writing" in result.stderr
-    with raise_as_bug():
-        assert result.returncode == 0

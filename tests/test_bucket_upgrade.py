@@ -54,15 +54,16 @@ def test_an_expired_lock_is_not_restored_until_finalization(minio, url, cluster)
             is_released.wait(cluster.timeout_seconds)
         return request.forward_to_server()
 
-    endpoint = cluster.environment["AWS_ENDPOINT_URL"]
+    def keep_claims(request):
+        """A client of 0.4.0 leaves them."""
+        is_claim_abort = request.method == "DELETE" and "/_export.lock" in request.path
+        return (204, {}, b"") if is_claim_abort else request.forward_to_server()
+
     with use_proxy(cluster, minio, handle_request):
         process = cluster.start_command("export", earlier_id, "--output", url)
-        cluster.environment["AWS_ENDPOINT_URL"] = endpoint
         assert is_blocked.wait(cluster.timeout_seconds)
-        claim_names = [name for name in minio.list_names(url) if name.endswith(".claim")]
-        cluster.run_command("export", later_id, "--output", url)
-        for name in claim_names:  # A client of 0.4.0 leaves them.
-            minio.write_object(f"{url}/{name}", b"")
+        with use_proxy(cluster, minio, keep_claims):
+            cluster.run_command("export", later_id, "--output", url)
         is_released.set()
         cluster.finish_command(process, expected_status=1)
     assert read_manifest(minio, url)["job_id"] == later_id

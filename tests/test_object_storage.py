@@ -213,7 +213,7 @@ def test_a_lock_excludes_other_exports_until_it_expires(private_cluster, minio, 
     failpoint_path = cluster.set_failpoint("export.before_publish", "once sleep 600000")
     holder = cluster.start_command(*commands[0])
     cluster.wait_for_failpoint(failpoint_path)
-    assert minio.list_open_uploads()
+    assert len(minio.list_open_uploads()) > 1  # One is the lock's claim.
     assert count_listed_rows(minio, url) == 0
     assert "another export is writing" in read_error(cluster, *commands[1])
     holder.kill()
@@ -254,7 +254,7 @@ def test_an_export_survives_a_killed_leader_and_server_during_its_uploads(privat
     gate = FailpointGate(cluster, "export.before_part")
     client = cluster.start_command(*make_command(cluster, JOB, url, "--json", *options))
     gate.wait_for_thread()
-    assert minio.list_open_uploads()
+    assert len(minio.list_open_uploads()) > 1  # One is the lock's claim.
     minio.kill_server()
     try:
         cluster.kill_process("coordinator-0")

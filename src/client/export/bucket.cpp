@@ -74,7 +74,7 @@ class ExportBucket final : public ExportStore {
 
   std::string prepare_staging() const override {
     verify_lock();
-    area_.create_area(parse_owner_id(target_.owner_id));
+    area_.create_area(parse_owner_id(target_.owner_id), [this] { verify_lock(); });
     return directory_;
   }
 
@@ -318,6 +318,8 @@ class ExportBucket final : public ExportStore {
     }
     evaluate_failpoint("export.before_object_deletion");
     verify_lock();
+    // The source precedes the markers, so that a late copy of this client writes none again.
+    if (needs_markers) part_urls.insert(get_marker_source_url(directory_, target_.owner_id));
     client_.delete_objects({std::from_range, part_urls});
     if (!needs_markers) return;
     std::this_thread::sleep_for(kListingGracePeriod);  // MinIO's listing of even one page is no snapshot.
@@ -332,7 +334,7 @@ class ExportBucket final : public ExportStore {
   // request writes no marker.
   void write_markers(const std::vector<std::string>& urls, const std::string& content) const {
     const std::string source_url = get_marker_source_url(directory_, target_.owner_id);
-    client_.write_object(source_url, content);
+    client_.complete_upload(area_.upload_text(source_url, content));
     verify_lock();
     const auto copy_marker = [&](const std::string& url) {
       if (!client_.try_copy_object(source_url, url)) throw_export_conflict(directory_);

@@ -11,8 +11,9 @@ std::string generate_name_salt() {
 }
 
 std::string format_owner_id(const BucketAttempt& attempt) {
-  if (attempt.staging_salt.empty() && attempt.part_salt.empty()) return attempt.lock_id;
-  return attempt.lock_id + '/' + attempt.staging_salt + '/' + attempt.part_salt;
+  const std::string salted_id = attempt.lock_id + '/' + attempt.staging_salt + '/' + attempt.part_salt;
+  if (!attempt.claim_id.empty()) return salted_id + '/' + attempt.claim_id;
+  return attempt.staging_salt.empty() && attempt.part_salt.empty() ? attempt.lock_id : salted_id;
 }
 
 BucketAttempt parse_owner_id(const std::string& owner_id) {
@@ -20,6 +21,7 @@ BucketAttempt parse_owner_id(const std::string& owner_id) {
   std::istringstream stream(owner_id);
   for (std::string* field : {&attempt.lock_id, &attempt.staging_salt, &attempt.part_salt})
     std::getline(stream, *field, '/');
+  std::getline(stream, attempt.claim_id);
   return attempt;
 }
 

@@ -17,10 +17,11 @@ struct BucketAttempt {
   std::string lock_id;
   std::string staging_salt;
   std::string part_salt;
+  std::string claim_id;  // The upload ID of the lock's claim, if it has one.
 };
 
 std::string generate_name_salt();
-// The format is LOCK_ID[/STAGING_SALT/PART_SALT].
+// The format is LOCK_ID[/STAGING_SALT/PART_SALT[/CLAIM_ID]].
 std::string format_owner_id(const BucketAttempt& attempt);
 BucketAttempt parse_owner_id(const std::string& owner_id);
 

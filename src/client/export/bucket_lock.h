@@ -1,8 +1,11 @@
 // The client's lock on an export's prefix: an object that conditional writes create, renew and take over.
 //
-// Its holder also has *private objects*, named `_export.lock.LOCK_ID.NAME`, which the next holder deletes first. So a
-// copy of one fails once the lock is lost. One of them, `claim`, lets the holder restore a lock that a predecessor's
-// late deletion has removed. That deletion cannot be conditional, since servers such as MinIO ignore its If-Match.
+// Late requests can delete that object and create an earlier one again, so it only makes competitors wait. The holder
+// is the client whose *claim* is open: an empty multipart upload, which the next holder aborts first. The server
+// chooses its ID, so no late request opens it again.
+//
+// The holder also has *private objects*, named `_export.lock.LOCK_ID.NAME`, which the next holder deletes. So a copy of
+// one fails once the lock is lost.
 #pragma once
 
 #include <functional>
@@ -25,13 +28,16 @@ class BucketLock final : public StoreLock {
   std::string get_owner_id() const override { return owner_id_; }
 
  private:
-  void write_claim() const;
+  void create_lock() const;
+  void check_conditional_writes() const;
+  bool try_replace_claims();
   void delete_other_private_objects() const;
   void renew_lock(const std::stop_token& stop_token) const;
   void release_lock() noexcept;
 
   Path directory_;
   std::string lock_id_;
+  std::string claim_id_;
   std::string owner_id_;
   std::jthread renewal_thread_;
 };

@@ -95,9 +95,12 @@ class BucketStager final : public PartStager {
 
 }  // namespace
 
-void BucketStaging::create_area(BucketAttempt attempt) const {
-  attempt.lock_id.clear();
-  if (!has_area()) get_object_client().write_object(url_ / kIdName, format_owner_id(attempt));
+void BucketStaging::create_area(const BucketAttempt& attempt, const std::function<void()>& verify_lock) const {
+  if (has_area()) return;
+  const ObjectUpload upload = upload_text(
+      url_ / kIdName, format_owner_id({.staging_salt = attempt.staging_salt, .part_salt = attempt.part_salt}));
+  verify_lock();  // So a successor finds the upload's record.
+  get_object_client().complete_upload(upload);
 }
 
 bool BucketStaging::has_area() const { return get_object_client().find_object(url_ / kIdName).has_value(); }
@@ -138,6 +141,12 @@ ObjectUpload BucketStaging::create_upload(const std::string& url) const {
   const Path name = url.substr(url_.parent_path().native().size() + 1);
   get_object_client().write_object(get_upload_record_url(*this, name), "");
   return get_object_client().create_upload(url);
+}
+
+ObjectUpload BucketStaging::upload_text(const std::string& url, std::string_view text) const {
+  ObjectUpload upload = create_upload(url);
+  get_object_client().upload_part(upload, view_bytes(text));
+  return upload;
 }
 
 std::unique_ptr<PartStager> BucketStaging::create_stager(const ExportTarget& target, uint64_t task_id,

@@ -34,15 +34,19 @@ class BucketStaging {
   explicit BucketStaging(Path url) : url_(std::move(url)) {}
 
   const Path& get_url() const { return url_; }
-  void create_area(BucketAttempt attempt) const;
+  // `verify_lock` throws if the caller has lost the lock.
+  void create_area(const BucketAttempt& attempt, const std::function<void()>& verify_lock) const;
   bool has_area() const;
   // Returns nothing once the area's removal has begun.
   std::optional<BucketAttempt> read_salts() const;
-  // Aborts the recorded uploads, and deletes every object. `verify_lock` throws if the caller has lost the lock.
+  // Aborts the recorded uploads, and deletes every object.
   void remove_area(const std::function<void()>& verify_lock, bool keeps_assembly) const;
 
   // `url` is below the export's directory.
   ObjectUpload create_upload(const std::string& url) const;
+  // Unlike a plain write, its completion takes effect at most once, and not after the area's removal. So no late
+  // request creates the object again.
+  ObjectUpload upload_text(const std::string& url, std::string_view text) const;
   std::unique_ptr<PartStager> create_stager(const ExportTarget& target, uint64_t task_id, uint32_t index) const;
   std::vector<StagedUploads> read_parts() const;
 
