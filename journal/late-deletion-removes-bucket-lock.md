@@ -6,7 +6,7 @@ export had locked the prefix. That export failed, and left an open upload.
 **Cause.** The deletion is unconditional, and every holder uses the same key.
 
 **Fix.** A holder writes a claim under a key of its own, which the next holder deletes. A holder that finds no lock, but still its claim,
-restores the lock with a conditional write.
+restores the lock with a conditional write. The claim has since become an open upload: see [late-lock-creation-fails-export.md](late-lock-creation-fails-export.md).
 
 **Rejected.** A conditional deletion needs a server that supports it. A released lock that stays would add an object to every export.
 A lock of unique keys alone would not exclude a client of 0.4.0.

@@ -1,12 +1,23 @@
-# Two late requests for a bucket's lock fail a running export (open)
+# Two late requests for a bucket's lock failed a running export, or returned a lost lock
 
-**Found by** the seeded test of bucket requests, in 3 of 20 schedules.
+**Found by** the seeded test of bucket requests, in 3 of 20 schedules. The second symptom was found by reading the code (a model).
 
-**Symptom.** An export without a competitor exits with status 1 and "another export is writing". The manifest still lists one whole export, and a repeat succeeds.
+**Symptom.** An export without a competitor exited with status 1 and "another export is writing". A client that had lost its lock
+could also take itself for the holder again, and write its markers into its successor's finished export.
 
-**Cause.** A late deletion of `_export.lock` removes the holder's lock. If an earlier client's late creation of the lock arrives before the holder restores it, the holder takes it for a competitor's.
+**Cause.** `_export.lock` and the holder's claim were plain objects. A late deletion and a late creation put an earlier client's lock in place of the holder's.
 
-**Fix left to try.** The holder takes back a lock whose owner has no claim object. A late write of that claim would still fail it.
+**Rejected.** The holder takes back a lock whose owner has no claim object. A late write of that claim defeats it, as it does every
+scheme whose state the client chooses: the late requests can repeat any sequence of such writes.
 
-**Test.** `test_late_requests_for_the_lock_fail_no_running_export` in `tests/test_bucket_schedules.py` is expected to fail. The seeded test there repeats such an export, makes all its other checks,
-and then counts as an expected failure.
+**Fix.** The claim is an open multipart upload, whose ID the server chooses. A client holds the lock while its claim is open, and a new
+holder aborts all other claims. `_export.lock` only makes competitors wait, and its renewal restores it. A holder still yields to the
+lock of a client of 0.4.0, which aborts no claim.
+
+**Limits.** A real competitor can take the lock in the up to 2 s before it is restored. A late creation makes the next export wait up to 20 s,
+and a waiting export takes three late versions of the lock for a running one. Before `cluster finalize`, a lock has no claim.
+
+**Cost.** Three more requests for each lock, and one more for each check or renewal. A killed client leaves an empty upload until the next export.
+A lifecycle rule that aborts the claim fails the export. MinIO's default does so after 24 hours.
+
+**Test.** `test_replayed_requests_for_the_lock_fail_no_running_export` and `test_replayed_requests_do_not_return_a_lost_lock` in `tests/test_bucket_replays.py`.

@@ -6,7 +6,7 @@ finished export, and readers of a pattern failed until another export.
 **Cause.** A marker's write did not depend on the lock.
 
 **Fix.** A marker is a server-side copy of an object that the client writes before it verifies its lock, and that the next holder
-deletes first. A late copy fails with status 404.
+deletes first. A late copy fails with status 404. [late-writes-restore-markers.md](late-writes-restore-markers.md) closes two gaps of this.
 
 **Rejected.** A late client that deletes its markers afterwards can be killed before it does.
 
