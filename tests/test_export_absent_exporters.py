@@ -34,17 +34,20 @@ class RestartableExporter:
         self.restore_pid()
         self.night.cluster.kill_process(self.id)
 
-    def start_process(self):
+    def start_process(self, *expected_texts):
+        """Return once its log has "started" and each of `expected_texts`. Its threads log in any order."""
         cluster, command = self.night.cluster, [TERCET_PROGRAM, "exporter", self.config_path]
         process = subprocess.Popen(
             command, cwd=self.directory, env=cluster.environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
         )
         self.night.exporter_stack.enter_context(process)
         self.night.exporter_stack.callback(process.kill)
-        assert any(b"started" in line for line in process.stdout)  # Another thread can log first.
+        log = b""
+        while not all(text in log for text in [b"started", *expected_texts]):
+            assert (line := process.stdout.readline()), log
+            log += line
         self.pid = ProcessId(process.pid)
         self.restore_pid()
-        return process
 
 
 def start_final_check(night):

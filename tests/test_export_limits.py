@@ -56,8 +56,7 @@ def test_exporters_of_another_user_share_the_export_root(start_cluster, tmp_path
         cluster.commands.append(
             subprocess.Popen([*prefix, TERCET_PROGRAM, "exporter", config_path], stderr=subprocess.PIPE)
         )
-        if b"started" not in (line := cluster.commands[-1].stderr.readline()):
-            pytest.fail(f"the exporter did not start: {line}")
+        assert any(b"started" in line for line in cluster.commands[-1].stderr)  # Another thread can log first.
     request.addfinalizer(functools.partial(os.umask, os.umask(umask)))
     command = ["sort", "t", "--key", "value", "--distributed", "--output"]
     for options in [[], [], ["--partition-by", "value"], []]:

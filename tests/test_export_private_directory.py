@@ -39,7 +39,7 @@ def test_a_private_directory_of_root_stays_closed_to_the_exporters(exporter_dire
             pytest.skip(f"USER_ID={USER_ID} cannot run {program}")
         command += ["exporter", config_path]
         cluster.commands.append(subprocess.Popen(command, stderr=subprocess.PIPE, cwd=exporter_directory))
-        assert b"started" in cluster.commands[-1].stderr.readline()
+        assert any(b"started" in line for line in cluster.commands[-1].stderr)  # Another thread can log first.
     request.addfinalizer(functools.partial(os.umask, os.umask(0o077)))
     command = ["sort", "t", "--key", "value", "--output"]
     cluster.run_command(*command, root / "new", "--distributed")

@@ -241,7 +241,7 @@ def test_a_machine_waits_for_a_witness_of_the_later_export(local_night):
     witnesses = [witness for witness in witnesses if witness.id != exporter.id]
     for witness in witnesses:
         witness.kill_process()
-    assert b"has not confirmed the later export" in exporter.start_process().stdout.readline()
+    exporter.start_process(b"has not confirmed the later export")
     assert (exporter.directory / "output/sorted" / MANIFEST_NAME).exists()
     witnesses[1].start_process()
     wait_for_confirmations(night.cluster)
