@@ -9,8 +9,8 @@ result each time. The test now prints the keys.
 - The source was a plain write. A late copy of that write created it again, and a late copy of a marker then succeeded.
 - The holder deleted its source after its markers. One late request in between restored a marker, and the export exited with status 0.
 
-**Fix.** The source is written as a multipart upload, whose completion takes effect at most once. The holder deletes it with the old parts, before the markers.
+**Fix.** The source is written as a multipart upload, whose completion takes effect at most once. The holder deletes it before the markers.
 
-**Cost.** Four more requests for each publication.
+**Cost.** Five more requests for each publication.
 
 **Test.** `test_replayed_writes_of_an_export_do_not_change_a_later_one` and `test_a_late_copy_does_not_restore_a_marker_of_its_own_export` in `tests/test_bucket_replays.py`.

@@ -222,13 +222,17 @@ class S3Client final : public ObjectClient {
     return true;
   }
 
+  void delete_object(const std::string& url) override {
+    take_result(send_request(&Sdk::DeleteObject, make_request<model::DeleteObjectRequest>(url)), "delete", url);
+  }
+
   void delete_objects(const std::vector<std::string>& urls) override {
     std::vector<std::string> keys;
     for (const std::string& url : urls) {
       if (is_xml_text(url)) {
         keys.push_back(get_key(url));
       } else {
-        take_result(send_request(&Sdk::DeleteObject, make_request<model::DeleteObjectRequest>(url)), "delete", url);
+        delete_object(url);
       }
     }
     for (const auto chunk : std::views::chunk(keys, kMaxKeyCount)) delete_keys(urls[0], {std::from_range, chunk});

@@ -318,10 +318,10 @@ class ExportBucket final : public ExportStore {
     }
     evaluate_failpoint("export.before_object_deletion");
     verify_lock();
-    // The source precedes the markers, so that a late copy of this client writes none again.
-    if (needs_markers) part_urls.insert(get_marker_source_url(directory_, target_.owner_id));
     client_.delete_objects({std::from_range, part_urls});
     if (!needs_markers) return;
+    // The source precedes the markers, so that a late copy of this client writes none again.
+    client_.delete_object(get_marker_source_url(directory_, target_.owner_id));
     std::this_thread::sleep_for(kListingGracePeriod);  // MinIO's listing of even one page is no snapshot.
     marker_urls.insert_range(old_marker_urls);
     marker_urls.erase(first_marker_url);

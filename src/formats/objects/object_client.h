@@ -54,7 +54,8 @@ class ObjectClient {
                                                         const std::string& expected_etag) = 0;
   // Returns false, and writes nothing, if `source_url` is absent.
   virtual bool try_copy_object(const std::string& source_url, const std::string& url) = 0;
-  // `urls` are in one bucket, and need not exist.
+  // The objects need not exist. `urls` are in one bucket.
+  virtual void delete_object(const std::string& url) = 0;
   virtual void delete_objects(const std::vector<std::string>& urls) = 0;
 
   virtual ObjectUpload create_upload(const std::string& url) = 0;
