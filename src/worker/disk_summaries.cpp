@@ -2,30 +2,38 @@
 
 #include <ranges>
 
+#include "worker/storage/disk_root.h"
 #include "worker/storage/disk_set.h"
 
 namespace tercet {
+namespace {
+
+constexpr const char* kDirectoryName = "summaries";
+
+}  // namespace
 
 SummaryFiles& DiskSummaries::get_files(const Disk& disk) {
   const std::scoped_lock lock(mutex_);
   return files_
-      .try_emplace(disk.directory, disk.directory / "summaries", max_page_count_ / disks_.get_configured_count())
+      .try_emplace(disk.directory, disk.directory / kDirectoryName, max_page_count_ / disks_.get_configured_count())
       .first->second;
 }
 
-SummaryFiles* DiskSummaries::find_set(uint64_t writer_id, uint32_t set_index) {
+std::shared_ptr<Disk> DiskSummaries::find_disk(uint64_t writer_id, uint32_t set_index) {
   const DiskList disks = disks_.list_disks();
   for (const std::shared_ptr<Disk>& disk : disks) {
-    if (disks.size() == 1 || get_files(*disk).has_set(writer_id, set_index)) return &get_files(*disk);
+    if (disks.size() == 1 || get_files(*disk).has_set(writer_id, set_index)) return disk;
   }
   return nullptr;
 }
 
 SummaryFiles& DiskSummaries::open_set(uint64_t writer_id, uint32_t set_index) {
   const std::scoped_lock lock(creation_mutex_);
-  if (SummaryFiles* files = find_set(writer_id, set_index)) return *files;
-  SummaryFiles& files = get_files(*disks_.choose_disk(DiskUse::kSummaries));
-  files.open_set(writer_id, set_index);
+  const std::shared_ptr<Disk> current_disk = find_disk(writer_id, set_index);
+  const std::shared_ptr<Disk> disk = current_disk ? current_disk : disks_.choose_disk(DiskUse::kSummaries);
+  create_root_directory(disk->root, kDirectoryName);
+  SummaryFiles& files = get_files(*disk);
+  if (!current_disk) files.open_set(writer_id, set_index);
   return files;
 }
 
@@ -42,8 +50,8 @@ void DiskSummaries::append_pages(uint64_t writer_id, ByteSpan pages) {
 }
 
 std::vector<FileExtent> DiskSummaries::find_pages(const SummaryPartitionName& name) {
-  SummaryFiles* files = find_set(name.id.writer_id, name.set_index);
-  return files != nullptr ? files->find_pages(name) : std::vector<FileExtent>();
+  const std::shared_ptr<Disk> disk = find_disk(name.id.writer_id, name.set_index);
+  return disk ? get_files(*disk).find_pages(name) : std::vector<FileExtent>();
 }
 
 std::vector<uint64_t> DiskSummaries::list_writers() {

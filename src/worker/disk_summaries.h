@@ -23,7 +23,7 @@ class DiskSummaries {
  private:
   SummaryFiles& get_files(const Disk& disk);
   // Returns null if no disk has the set.
-  SummaryFiles* find_set(uint64_t writer_id, uint32_t set_index);
+  std::shared_ptr<Disk> find_disk(uint64_t writer_id, uint32_t set_index);
   SummaryFiles& open_set(uint64_t writer_id, uint32_t set_index);
 
   DiskSet& disks_;

@@ -73,10 +73,7 @@ bool SummaryFiles::has_set(uint64_t writer_id, uint32_t set_index) const {
 
 File SummaryFiles::open_set(uint64_t writer_id, uint32_t set_index) const {
   const Path writer_directory = get_writer_directory(writer_id);
-  if (!fs::exists(writer_directory)) {
-    fs::create_directory(directory_);
-    fs::create_directory(writer_directory);
-  }
+  if (!fs::exists(writer_directory)) fs::create_directory(writer_directory);
   return {writer_directory / std::to_string(set_index), O_RDWR | O_CREAT};
 }
 

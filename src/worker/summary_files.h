@@ -17,7 +17,7 @@ class SummaryFiles {
       : directory_(std::move(directory)), max_page_count_(max_page_count) {}
 
   bool has_set(uint64_t writer_id, uint32_t set_index) const;
-  // Creates the file if it is missing.
+  // Creates the file if it is missing. The constructor's `directory` must exist.
   File open_set(uint64_t writer_id, uint32_t set_index) const;
   // `pages` may be of several sets.
   void append_pages(uint64_t writer_id, ByteSpan pages);

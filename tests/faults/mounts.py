@@ -9,7 +9,6 @@ from faults.injection import corrupt_directory, kill_process
 from faults.network import IsolatedCluster
 
 DISK_SIZE = "128m"
-MISPLACED_PREFIX = "below-mount-point-"
 
 
 class MountingCluster(IsolatedCluster):
@@ -91,9 +90,6 @@ def return_disk_with_damage(cluster, worker_id, disk_index, seed):
     with unmount_disk(cluster, worker_id, disk_index):
         yield
         corrupt_directory(cluster.open_device(worker_id, disk_index), seed)
-        # An open bug, which the test reports after the schedule's other checks. A directory still fails it at once.
-        for path in filter(Path.is_file, list(cluster.get_mount_point(worker_id, disk_index).iterdir())):
-            path.replace(cluster.directory.parent / f"{MISPLACED_PREFIX}{path.name}")
 
 
 MOUNT_INJECTORS = {

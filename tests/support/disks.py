@@ -148,11 +148,11 @@ def unmount_disk(cluster, process_id):
 
 @contextlib.contextmanager
 def hide_data_directory(cluster, process_id, subdirectory=""):
-    """Within the context, the data directory of the running process, or its `subdirectory`, does not exist."""
+    """Within the context, the data directory of the running process, or its `subdirectory`, has the yielded path."""
     directory = cluster.get_data_directory(process_id) / subdirectory
     hidden_directory = directory.rename(cluster.create_path())
     try:
-        yield
+        yield hidden_directory
     finally:
         hidden_directory.rename(directory)
 

@@ -4,16 +4,18 @@
 
 #include <boost/scope/scope_fail.hpp>
 
-#include "base/directory.h"
 #include "base/number.h"
 #include "catalog/batch_archive.h"
+#include "worker/storage/disk_root.h"
 
 namespace tercet {
 namespace {
 
 namespace fs = std::filesystem;
 
-Path get_archive_directory(const Disk& disk) { return disk.directory / "batches"; }
+constexpr const char* kDirectoryName = "batches";
+
+Path get_archive_directory(const Disk& disk) { return disk.directory / kDirectoryName; }
 
 Path get_archive_path(const Disk& disk, uint64_t content_hash) {
   return get_archive_directory(disk) / format_text("{:016x}", content_hash);
@@ -32,7 +34,9 @@ void write_chunk(const DiskSet& disks, const WriteArchiveRequest& request) {
   file.write_with_writeback(request.offset, request.chunk);
   if (request.offset + request.chunk.size() < request.size) return;
   file.sync_data();
-  create_directories_durably(get_archive_directory(disk));
+  create_root_directory(disk.root, kDirectoryName);
+  // Another write can have created the directory without having synced its name.
+  if (fs::is_empty(get_archive_directory(disk))) sync_directory(disk.directory);
   fs::rename(path, get_archive_path(disk, request.content_hash));
   sync_directory(get_archive_directory(disk));
 }

@@ -8,6 +8,7 @@
 #include <boost/scope/scope_fail.hpp>
 
 #include "base/failpoint.h"
+#include "worker/storage/disk_root.h"
 
 namespace tercet {
 namespace {
@@ -52,14 +53,12 @@ std::string read_inode_tag(const File& file) {
   return format_text("{}{}:{}:{}", kInodeTagPrefix, status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
 
-// Replaces `path` by a new file that has `content` and then its own inode tag.
-void write_tagged_file(const Path& path, Bytes content, bool is_durable) {
-  File file = File::create_file(path.parent_path() / format_text(".{}.tmp", path.filename().string()));
-  content.append_range(view_bytes(read_inode_tag(file)));
-  file.write_at(0, content);
-  if (is_durable) file.sync_data();
-  std::filesystem::rename(file.get_path(), path);
-  if (is_durable) sync_directory(path.parent_path());
+// Replaces the file by a new one that has `content` and then its own inode tag.
+void write_tagged_file(const File& directory, const Path& name, Bytes content, bool is_durable) {
+  replace_root_file(directory, name, is_durable, [&](File& file) {
+    content.append_range(view_bytes(read_inode_tag(file)));
+    file.write_at(0, content);
+  });
 }
 
 bool is_at_path(const File& file) try {
@@ -87,7 +86,7 @@ CommitLogStore::CommitLogStore(const Path& data_directory)
       log_path_(data_directory / "commit_records"),
       partial_log_path_(data_directory / "commit_records.partial"),
       position_path_(data_directory / "catalog_position"),
-      reserved_space_(data_directory / "reserved_space"),
+      reserved_space_(directory_),
       log_position_(read_record<LogPosition>(log_path_)),
       known_position_(read_record<HistoryPosition>(position_path_)),
       position_origin_(read_file_origin(position_path_)) {
@@ -209,7 +208,8 @@ void CommitLogStore::append_chunk(const CommitLogChunk& chunk) {
   if (!is_replacement && is_log_read_only_) reopen_log();
   Copy copy = is_replacement ? std::exchange(partial_log_, {}) : log_;
   if (is_replacement && chunk.offset == 0) {
-    copy = {std::make_shared<File>(File::create_file(partial_log_path_)), {chunk.checkpoint_hash}};
+    copy = {std::make_shared<File>(create_root_file(directory_, partial_log_path_.filename(), O_RDWR | O_TRUNC)),
+            {chunk.checkpoint_hash}};
   }
   check_invariant(chunk.checkpoint_hash == copy.status.checkpoint_hash && chunk.offset == copy.status.size,
                   "commit records at offset={} do not continue size={}", chunk.offset, copy.status.size);
@@ -256,13 +256,12 @@ void CommitLogStore::store_known_position(const HistoryPosition& position) {
 }
 
 void CommitLogStore::renew_append_tag() const {
-  write_tagged_file(directory_.get_path() / kAppendTagName, {}, /*is_durable=*/false);
+  write_tagged_file(directory_, kAppendTagName, {}, /*is_durable=*/false);
 }
 
 void CommitLogStore::write_known_position(const HistoryPosition& position) {
-  directory_.check_path();
   if (position_origin_ == FileOrigin::kCopied) renew_append_tag();
-  write_tagged_file(position_path_, encode_record(position), /*is_durable=*/true);
+  write_tagged_file(directory_, position_path_.filename(), encode_record(position), /*is_durable=*/true);
   position_origin_ = FileOrigin::kOriginal;
   known_position_ = position;
 }

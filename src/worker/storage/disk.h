@@ -54,6 +54,7 @@ class Disk {
   void resume_deferred_writes();
 
   const Path directory;
+  const File root = File::open_for_reading(directory);  // See disk_root.h.
   const Path scratch_directory = directory / "scratch";
   SegmentStore store;
   GroupStore groups{directory, store};

@@ -10,6 +10,7 @@
 #include "base/failpoint.h"
 #include "base/json.h"
 #include "metadata/data_directory.h"
+#include "worker/storage/disk_root.h"
 
 namespace tercet {
 namespace {
@@ -109,8 +110,9 @@ MountTable read_mount_table(const Path& path) try {
   return {};
 }
 
-void write_mount_table(const Path& path, const MountTable& table) {
-  write_file_durably(path, view_bytes(format_json(table, 1) + '\n'));
+void write_mount_table(const File& directory, const MountTable& table) {
+  replace_root_file(directory, kMountTableName, /*is_durable=*/true,
+                    [&](File& file) { file.write_at(0, view_bytes(format_json(table, 1) + '\n')); });
 }
 
 Path find_mount_point(const Path& directory) {

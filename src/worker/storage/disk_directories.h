@@ -18,7 +18,7 @@ inline constexpr std::string_view kMountTableName = "mount_table";
 
 // Returns an empty table if the file is missing or damaged.
 MountTable read_mount_table(const Path& path);
-void write_mount_table(const Path& path, const MountTable& table);
+void write_mount_table(const File& directory, const MountTable& table);
 Path find_mount_point(const Path& directory);
 // Returns the path of a file that must remain while no disk is mounted. It is in `data_directory`, or beside it if that
 // is a link, which can lead to one of the disks.

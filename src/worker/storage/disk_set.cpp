@@ -152,18 +152,18 @@ void DiskSet::probe_disk(Slot& slot, const Disk& disk) {
   const boost::scope::scope_exit end_probe([&] { set_start_time(std::nullopt); });
   disk.check_readable();
   if (slots_.size() > 1) disk.check_identity_path();
-  store_mount_table(slot.directory / kMountTableName, slot.stored_mount_table);
+  store_mount_table(disk, slot.stored_mount_table);
   std::string write_error = disk.find_write_error();
   const std::scoped_lock lock(mutex_);
   slot.write_error = std::move(write_error);
 }
 
-void DiskSet::store_mount_table(const Path& path, MountTable& stored_table) const try {
+void DiskSet::store_mount_table(const Disk& disk, MountTable& stored_table) const try {
   std::unique_lock lock(mutex_);
   if (stored_table == mount_table_) return;
   MountTable table = mount_table_;
   lock.unlock();
-  write_mount_table(path, table);
+  write_mount_table(disk.root, table);
   stored_table = std::move(table);
 } catch (const std::exception& exception) {
   spdlog::debug("mount_table_not_stored error={:?}", std::string_view(exception.what()));
@@ -180,7 +180,7 @@ void DiskSet::store_own_files() try {
   MountTable table = mount_table_;
   lock.unlock();
   create_directories_durably(own_table_path_.parent_path());
-  write_mount_table(own_table_path_, table);
+  write_mount_table(File::open_for_reading(own_table_path_.parent_path()), table);
   stored_own_table_ = std::move(table);
 } catch (const std::exception& exception) {
   if (std::exchange(own_files_error_, exception.what()) != exception.what())

@@ -72,7 +72,7 @@ class DiskSet {
   void probe_only_disk(Slot& slot, const std::stop_token& stop_token);
   void open_disk(Slot& slot);
   void probe_disk(Slot& slot, const Disk& disk);
-  void store_mount_table(const Path& path, MountTable& stored_table) const;
+  void store_mount_table(const Disk& disk, MountTable& stored_table) const;
   // Updates the files at `own_table_path_` and `copy_marker_path_`. Needs `own_files_mutex_`.
   void store_own_files();
   // Needs `mutex_`.

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "storage/segment_store.h"
+#include "worker/storage/disk_root.h"
 
 namespace tercet {
 namespace {
@@ -39,7 +40,7 @@ bool try_extend_file(const File& file, uint64_t size) {
 
 }  // namespace
 
-ReservedSpace::ReservedSpace(Path path) : path_(std::move(path)) {
+ReservedSpace::ReservedSpace(const File& root) : root_(root), path_(root.get_path() / "reserved_space") {
   struct stat status{};
   if (stat(path_.c_str(), &status) == 0 && status.st_blocks * S_BLKSIZE < status.st_size) unlink(path_.c_str());
 }
@@ -54,7 +55,7 @@ bool ReservedSpace::try_reserve_bytes(uint64_t size) const {
   if (old_size >= size) return true;
   if (space.available < size - old_size + kWriteOverheadBytes) return false;
   try {
-    return try_extend_file(File(path_, O_WRONLY | O_CREAT | O_APPEND), size);
+    return try_extend_file(create_root_file(root_, path_.filename(), O_WRONLY | O_APPEND), size);
   } catch (const Error&) {
     return false;
   }
