@@ -1,5 +1,7 @@
 """`cluster recover` restores the ended batches, with their results and stored output."""
 
+import os
+import signal
 import time
 
 import numpy as np
@@ -9,7 +11,7 @@ from support.commands import read_log, try_command
 from support.data import build_table
 from support.disks import get_mounted_directory, limit_free_space, stall_fsync, start_on_small_disks
 from support.failpoint_gate import FailpointGate
-from support.open_bugs import mark_open_bug, raise_as_bug
+from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from support.storage import (
     assert_dataset_equals,
     build_sort_job,
@@ -98,7 +100,6 @@ def test_an_etcd_without_the_latest_results_is_not_served(start_cluster):
     assert_output_equals(cluster, "kept", TABLES[:1])
 
 
-@mark_open_bug("a batch that ends just after a leader's start may have no archive yet", is_strict=False)
 def test_a_batch_that_runs_in_the_old_etcd_keeps_its_later_output(start_cluster):
     """etcd starts before the workers, so its log is kept, and the leader resumes the batch."""
     cluster = start_loaded_cluster(start_cluster, 3)
@@ -118,11 +119,74 @@ def test_a_batch_that_runs_in_the_old_etcd_keeps_its_later_output(start_cluster)
         cluster.run_command("cluster", "start", process_id, expected_status=None)
     try_command(cluster, "cluster", "up")
     assert not cluster.run_json("cluster", "recover")["is_metadata_replaced"]
-    report = show_batch(cluster, "night")
-    with raise_as_bug():
-        assert report.get("error", {}).get("code") != "not_found"
-    assert report == expected_report
+    assert show_batch(cluster, "night") == expected_report
     assert_output_equals(cluster, "night", TABLES[:1])
+
+
+def kill_leader_at_failpoint(cluster, name, jobs):
+    """Start batch "night", and return its client."""
+    cluster.set_failpoint(name, "once pause")
+    process = cluster.start_command("run", cluster.write_json({"jobs": jobs}), "--run-id", "night")
+    wait_until(lambda: cluster.get_process("coordinator-0")["is_paused"], f"the leader reaches {name}")
+    cluster.kill_process("coordinator-0")
+    return process
+
+
+def assert_reported_batch_survives(cluster, process):
+    leader_pid = cluster.get_pid("coordinator-0")
+    cluster.finish_command(process)
+    os.kill(leader_pid, signal.SIGKILL)
+    cluster.clear_failpoints()
+    erase_control_plane(cluster)
+    assert cluster.run_json("cluster", "recover")["batch_count"] == 1
+    assert show_batch(cluster, "night")["jobs"][0]["state"] == "succeeded"
+
+
+def test_a_new_leader_archives_an_ended_batch_before_it_reports_it(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    process = kill_leader_at_failpoint(cluster, "job.after_store_outcome", [SUM_JOB])
+    cluster.set_failpoint("archive.before_commit", "sleep 2500")
+    cluster.run_command("cluster", "up")
+    assert_reported_batch_survives(cluster, process)
+
+
+def test_a_new_leader_awaits_the_reports_of_the_recorders(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    process = kill_leader_at_failpoint(cluster, "job.after_store_outcome", [SUM_JOB])
+    late_ids = list_worker_ids([1, 2])
+    cluster.pause_processes(late_ids)
+    cluster.set_failpoint("archive.extend_report_timeout", "enable")
+    cluster.start_process("coordinator-0")
+    wait_until(lambda: "name=archive.extend_report_timeout" in read_log(cluster), "the leader awaits the recorders")
+    assert poll_until(lambda: process.poll() is not None, 2) is None
+    for worker_id in late_ids:
+        cluster.resume_process(worker_id)
+    assert_reported_batch_survives(cluster, process)
+
+
+def test_a_new_leader_reports_a_batch_although_the_recorders_stay_down(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    process = kill_leader_at_failpoint(cluster, "job.after_store_outcome", [SUM_JOB])
+    for worker_id in list_worker_ids([1, 2]):
+        cluster.kill_process(worker_id)
+    cluster.start_process("coordinator-0")
+    cluster.finish_command(process)
+    assert show_batch(cluster, "night")["jobs"][0]["state"] == "succeeded"
+
+
+def test_a_batch_that_ends_before_the_history_is_confirmed_is_reported_with_its_archive(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    process = kill_leader_at_failpoint(cluster, "job.before_store_outcome", [SUM_JOB])
+    cluster.kill_process("worker-2")
+    cluster.kill_process("metadata-0")
+    cluster.set_failpoint("archive.before_commit", "sleep 2500")
+    cluster.start_process("metadata-0")
+    start_command = cluster.start_command("cluster", "start", "coordinator-0")
+    wait_until(lambda: "batch_ended batch=night" in read_log(cluster), "the resumed batch ends")
+    assert poll_until(lambda: process.poll() is not None, 2) is None
+    cluster.start_process("worker-2")
+    cluster.finish_command(start_command)
+    assert_reported_batch_survives(cluster, process)
 
 
 def test_a_restored_batch_is_rerun_on_its_snapshot(start_cluster):

@@ -78,12 +78,15 @@ void check_client_release(const HttpRequest& request, bool is_streaming) {
               get_cluster_feature_version());
 }
 
-std::string wait_and_describe(BatchRun& batch, const HttpRequest& request, bool is_replayed = false) {
+std::string wait_and_describe(BatchService& batches, BatchRun& batch, const HttpRequest& request,
+                              bool is_replayed = false) {
   const LongPoll long_poll(request);
   batch.wait_for_jobs(get_number_parameter(request, "ended_count", UINT32_MAX),
                       long_poll.limit_wait(get_number_parameter(request, "wait_ms", 0)));
   const bool has_details = get_number_parameter(request, "details", 1) != 0;
+  const bool had_ended = batches.ensure_archive(batch);  // Before the document takes its memory.
   std::string document = describe_batch(batch, has_details, is_replayed);
+  if (!had_ended) batches.ensure_archive(batch);
   if (has_details) batch.wait_for_stored_retries();
   return document;
 }
@@ -104,7 +107,7 @@ std::string submit_batch(BatchService& batches, const HttpRequest& request, cons
   check_input(!batch_request.id.starts_with(kQueryBatchPrefix) || batch_request.id != batch_request.request_id,
               "a batch ID that starts with \"{}\" must differ from request_id", kQueryBatchPrefix);
   const auto [batch, is_replayed] = batches.submit_batch(std::move(batch_request));
-  return wait_and_describe(*batch, request, is_replayed);
+  return wait_and_describe(batches, *batch, request, is_replayed);
 }
 
 std::optional<int64_t> get_submit_time(const HttpRequest& request) {
@@ -271,8 +274,9 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
     delete_batch(batches, request);
     return Json::object();
   });
-  add_batch_route("GET", "",
-                  [](BatchRun& batch, Request request, const Json&) { return wait_and_describe(batch, request); });
+  add_batch_route("GET", "", [&batches](BatchRun& batch, Request request, const Json&) {
+    return wait_and_describe(batches, batch, request);
+  });
   add_batch_route("POST", "/cancel", [](BatchRun& batch, Request request, const Json&) {
     batch.cancel_jobs(std::nullopt);
     log_audit_event(request.caller.token_name, request.action, request.parameters.at("batch_id"));

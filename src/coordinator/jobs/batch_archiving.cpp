@@ -60,6 +60,21 @@ std::optional<BatchSummary> BatchService::find_next_summary(const std::string& i
   return entry == entries_.end() ? std::nullopt : std::optional(entry->second.get_summary(entry->first));
 }
 
+bool BatchService::ensure_archive(BatchRun& batch) {
+  const BatchSummary summary = batch.get_summary();
+  if (!needs_archive(summary)) return summary.end_unix_ms != 0;
+  ArchiveStore& archives = services_.storage.get_archives();
+  if (!archives.is_archive_missing(summary.id)) {
+    archives.wait_for_entries();
+    return true;
+  }
+  // The holder of the mutex can be waiting for the load permit of `batch`.
+  const KeyedMutex::Lock batch_lock(batch_mutexes_, summary.id, std::try_to_lock);
+  if (!batch_lock.owns_key()) throw_error(ErrorCode::kUnavailable, "batch \"{}\" is being archived", summary.id);
+  archive_batch(services_, summary);
+  return true;
+}
+
 void BatchService::repair_archives() {
   ArchiveStore& archives = services_.storage.get_archives();
   std::optional<ArchiveStore::Inventory> inventory = archives.start_repair();

@@ -54,6 +54,9 @@ class BatchService final : public JobGateway {
   bool has_batch(const std::string& id);
   // Throws kNotFound.
   std::shared_ptr<BatchRun> get_batch(const std::string& id);
+  // Call it before a client sees the end of `batch`, which can have ended while no leader could archive it. Returns
+  // whether it has ended. Throws kUnavailable if the request has to be repeated.
+  bool ensure_archive(BatchRun& batch);
   // Yields by descending submit time and ID. Deletions and other listings wait until the generator is destroyed.
   std::generator<const BatchSummary&> list_batches();
   // Deletes results and releases snapshots, as batch_retention.h decides. Deletes the output that no batch owns.

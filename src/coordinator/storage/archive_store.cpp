@@ -38,11 +38,13 @@ std::vector<uint64_t> list_content_hashes(const DatasetCatalog& catalog) {
 uint64_t ArchiveStore::hash_content(ByteSpan content) { return hash_bytes(content) | 1; }
 
 // A recovery does not restore a catalog without a sequence.
-bool ArchiveStore::is_enabled() const {
+bool ArchiveStore::is_required() const {
   const DatasetCatalog& catalog = catalog_.get_catalog();
   return catalog.feature_version >= SetBatchArchive::kSinceVersion && catalog.position.sequence > 0 &&
-         catalog_.is_serving() && catalog_.are_batches_current();
+         !catalog_.get_divergence() && catalog_.are_batches_current();
 }
+
+bool ArchiveStore::is_enabled() const { return is_required() && catalog_.is_serving(); }
 
 std::vector<ArchiveStore::Peer> ArchiveStore::list_peers(bool are_recorders) {
   std::vector<Peer> peers;
@@ -64,6 +66,21 @@ bool ArchiveStore::are_two_domains_running(std::span<const Peer> peers) {
       domains.insert(peer.domain);
   }
   return domains.size() >= kAcknowledgedCopyCount;
+}
+
+void ArchiveStore::wait_for_recorders(Lock& lock) {
+  while (is_required() && !(is_enabled() && are_two_domains_running(list_peers(/*are_recorders=*/true))) &&
+         (evaluate_failpoint("archive.extend_report_timeout") || replicas_.is_inventory_pending())) {
+    catalog_.wait_for_progress(lock, kPollInterval);
+  }
+}
+
+bool ArchiveStore::is_archive_missing(const std::string& batch_id) {
+  Lock lock = catalog_.acquire_lock();
+  if (!is_required() || catalog_.get_catalog().find_batch_archive(hash_batch_id(batch_id)) != 0) return false;
+  lock.unlock();
+  lock = catalog_.lock_for_serving();
+  return true;
 }
 
 uint64_t ArchiveStore::find_archive(const std::string& batch_id) {
@@ -143,6 +160,8 @@ std::vector<WorkerId> ArchiveStore::put_archive(const std::string& batch_id, con
   Lock lock = catalog_.acquire_lock();
   const DatasetCatalog& catalog = catalog_.get_catalog();
   const uint64_t batch_id_hash = hash_batch_id(batch_id);
+  if (kind == ArchiveWrite::kUpdate && catalog.find_batch_archive(batch_id_hash) == 0) return {};
+  wait_for_recorders(lock);
   const uint64_t previous_hash = catalog.find_batch_archive(batch_id_hash);
   const uint64_t generation = catalog.position.generation;
   if (kind == ArchiveWrite::kUpdate && previous_hash == 0) return {};
@@ -170,7 +189,10 @@ std::vector<WorkerId> ArchiveStore::put_archive(const std::string& batch_id, con
       catalog.find_batch_archive(batch_id_hash) != previous_hash)
     return {};
   // An entry without a copy still reveals a rollback of etcd.
-  if (content_hash != previous_hash) catalog_.append_change(SetBatchArchive{batch_id_hash, content_hash});
+  if (content_hash != previous_hash) {
+    catalog_.append_change(SetBatchArchive{batch_id_hash, content_hash});
+    ++entry_count_;
+  }
   is_complete = holders.size() == recorders.size() && recorders == list_peers(/*are_recorders=*/true) &&
                 (previous_hash == 0 || previous_hash == content_hash);
   return holders;
@@ -192,12 +214,20 @@ void ArchiveStore::wait_until_durable() {
 
 void ArchiveStore::wait_until_recorded() {
   Lock lock = catalog_.acquire_lock();
+  wait_for_recorders(lock);
   const uint64_t index = catalog_.get_catalog().position.index;
+  const uint64_t entry_count = entry_count_;
   const auto deadline = Clock::now() + kRecorderWaitTimeout;
   while (is_enabled() && are_two_domains_running(list_peers(/*are_recorders=*/true)) && Clock::now() < deadline) {
     // With too few witnesses, the commit records in two failure domains have to do.
-    if (catalog_.wait_until_recorded(lock, index) || catalog_.get_recorded_position().index >= index) return;
+    if (catalog_.wait_until_recorded(lock, index) || catalog_.get_recorded_position().index >= index) break;
   }
+  if (is_enabled()) awaited_entry_count_ = std::max(awaited_entry_count_, entry_count);
+}
+
+void ArchiveStore::wait_for_entries() {
+  if (const Lock lock = catalog_.acquire_lock(); awaited_entry_count_ == entry_count_) return;
+  wait_until_recorded();
 }
 
 std::vector<uint64_t> ArchiveStore::list_copies(const Peer& peer) {

@@ -13,7 +13,8 @@ enum class ArchiveWrite : uint8_t {
 };
 
 // The batch archives: their entries in the catalog, and their copies on the recorders. Jobs also run while only one
-// machine is up, so no method waits for a recorder that is down. Its methods take the catalog's lock.
+// machine is up, so no method waits for a recorder that is down, except that a new leader awaits the first reports. Its
+// methods take the catalog's lock.
 class ArchiveStore {
  public:
   // Returns an archive from etcd, or nothing if the batch has none.
@@ -28,6 +29,8 @@ class ArchiveStore {
 
   // Returns the content hash that the catalog lists, or 0.
   uint64_t find_archive(const std::string& batch_id);
+  // Returns whether the ended batch needs put_archive. If so, it throws as CatalogService::lock_for_serving.
+  bool is_archive_missing(const std::string& batch_id);
   // Writes the copies, and then lists the archive, unless it was removed meanwhile. Returns the workers that have it.
   std::vector<WorkerId> put_archive(const std::string& batch_id, const ContentReader& read_content, ArchiveWrite kind);
   // Throws as CatalogService::check_batches_current if the batch has an archive.
@@ -35,6 +38,8 @@ class ArchiveStore {
   // These two wait for the changes so far. The second gives up if too few recorders are up.
   void wait_until_durable();
   void wait_until_recorded();
+  // Calls wait_until_recorded unless it has waited for the entries of all archives.
+  void wait_for_entries();
 
   // Returns the copies of the recorders that answer, or nothing unless they may differ from the catalog.
   std::optional<Inventory> start_repair();
@@ -57,10 +62,13 @@ class ArchiveStore {
     bool operator==(const Peer&) const = default;
   };
 
-  // These three need the lock.
+  // These five need the lock.
+  bool is_required() const;
   bool is_enabled() const;
   std::vector<Peer> list_peers(bool are_recorders);
   bool are_two_domains_running(std::span<const Peer> peers);
+  // A new leader lists each worker as down until it reports. Waits for enough reports, or until they are overdue.
+  void wait_for_recorders(Lock& lock);
 
   std::vector<WorkerId> write_copies(std::span<const Peer> peers, uint64_t content_hash, ByteSpan content,
                                      ArchiveWrite kind);
@@ -77,6 +85,8 @@ class ArchiveStore {
   std::multiset<uint64_t> pending_hashes_;  // Of the archives that are being written.
   std::set<WorkerId> stalled_workers_;      // Their last writes have timed out.
   bool is_repair_due_ = true;
+  uint64_t entry_count_ = 1;          // Of the appended entries. Those of earlier leaders count as one.
+  uint64_t awaited_entry_count_ = 0;  // Of those for which wait_until_recorded has waited.
   // Used by the thread that repairs.
   std::vector<Peer> repaired_recorders_;
   Clock::time_point next_repair_time_;
