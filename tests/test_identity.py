@@ -143,3 +143,24 @@ def test_a_first_start_keeps_the_files_of_other_programs(start_cluster, is_neste
     for name in names:
         directory = data_directory if name == "other" else foreign_directory
         assert (directory / name / ("flows.csv" if is_nested else "")).read_text() == name
+
+
+@pytest.mark.parametrize(
+    ("process_id", "subdirectory", "options"),
+    [("worker-1", "", []), ("worker-1", "disk-1", ["--disks", 2]), ("coordinator-0", "", [])],
+    ids=["worker", "listed_disk", "coordinator"],
+)
+def test_a_new_disk_keeps_the_directory_of_an_etcd_member(start_cluster, process_id, subdirectory, options):
+    cluster = start_cluster(2, options=options)
+    directory = cluster.get_data_directory(process_id) / subdirectory
+    member_directory = cluster.get_data_directory("metadata-0")
+    cluster.run_command("cluster", "down")
+    shutil.rmtree(directory)
+    directory.mkdir(mode=0o700)
+    member_directory.symlink_to(member_directory.rename(directory / "etcd"))
+    (directory / "notes.txt").write_text("another program's file")
+    cluster.run_command("cluster", "up")
+    rows = generate_rows(100, seed=0)
+    ingest_rows(cluster, "events", rows)
+    assert {"etcd", "identity", "notes.txt"} <= {path.name for path in directory.iterdir()}
+    assert not list(directory.glob("foreign-*"))

@@ -25,7 +25,8 @@ constexpr std::string_view kUnknownOwner = "unknown";
 constexpr size_t kDrawnIdSize = 16;
 // These are written only after the identity, so without one they come from version 0.1.0. They include every
 // file whose data is modified in place.
-constexpr std::array kStateNames = {"commit_records", "catalog_position", "acknowledged_position", "etcd"};
+constexpr std::array kStateNames = {"commit_records", "catalog_position", "acknowledged_position"};
+constexpr std::string_view kEtcdStateName = "etcd";
 // A worker deletes files in these.
 constexpr std::array kWorkerDirectoryNames = {"segments", "groups", "quarantine", "incoming",
                                               "scratch",  "trash",  "summaries",  "batches"};
@@ -39,17 +40,20 @@ void write_identity(const Path& directory, const std::string& cluster_id) {
   write_file_durably(directory / kIdentityName, view_bytes(format_identity(cluster_id)));
 }
 
-bool has_state(const Path& directory) {
-  return std::ranges::any_of(kStateNames, [&](const char* name) { return std::filesystem::exists(directory / name); });
+bool has_state(const Path& directory, bool is_etcd_member) {
+  return (is_etcd_member && std::filesystem::exists(directory / kEtcdStateName)) ||
+         std::ranges::any_of(kStateNames, [&](const char* name) { return std::filesystem::exists(directory / name); });
 }
 
-std::optional<std::string> find_foreign_owner(const Path& directory, const std::string& cluster_id) {
+std::optional<std::string> find_foreign_owner(const Path& directory, const std::string& cluster_id,
+                                              bool is_etcd_member) {
   if (std::filesystem::exists(directory / kIdentityName)) {
     const std::string owner_id = read_identity(directory);
     return owner_id.empty() || owner_id == cluster_id ? std::nullopt : std::optional(owner_id);
   }
-  return has_state(directory) && cluster_id.size() == kDrawnIdSize ? std::optional<std::string>(kUnknownOwner)
-                                                                   : std::nullopt;
+  return has_state(directory, is_etcd_member) && cluster_id.size() == kDrawnIdSize
+             ? std::optional<std::string>(kUnknownOwner)
+             : std::nullopt;
 }
 
 bool is_foreign_directory(const Path& path) { return path.filename().string().starts_with(kForeignPrefix); }
@@ -79,8 +83,8 @@ void move_foreign_files(const Path& directory, std::span<const Path> paths, std:
 }
 
 // Returns the directories of a worker in which another program has files. A disk that has lost its identity has none.
-std::vector<Path> list_occupied_directories(const Path& directory) {
-  if (std::filesystem::exists(directory / kIdentityName) || has_state(directory)) return {};
+std::vector<Path> list_occupied_directories(const Path& directory, bool is_etcd_member) {
+  if (std::filesystem::exists(directory / kIdentityName) || has_state(directory, is_etcd_member)) return {};
   static const std::regex replica_pattern(R"([0-9a-f]{16}\.(segment|group))");
   std::vector<Path> paths;
   for (const char* name : kWorkerDirectoryNames) {
@@ -126,22 +130,23 @@ File lock_data_directory(const Path& directory) {
   return lock;
 }
 
-void claim_data_directory(const Path& directory, const std::string& cluster_id) {
+void claim_data_directory(const Path& directory, const std::string& cluster_id, bool is_etcd_member) {
   if (read_identity(directory) != cluster_id) {
-    if (const auto owner_id = find_foreign_owner(directory, cluster_id)) {
+    if (const auto owner_id = find_foreign_owner(directory, cluster_id, is_etcd_member)) {
       move_foreign_files(directory, std::vector<Path>(std::filesystem::directory_iterator(directory), {}), *owner_id);
-    } else if (const std::vector<Path> paths = list_occupied_directories(directory); !paths.empty()) {
+    } else if (const std::vector<Path> paths = list_occupied_directories(directory, is_etcd_member); !paths.empty()) {
       move_foreign_files(directory, paths, kUnknownOwner);
     }
     evaluate_failpoint("migration.before_identity");
     write_identity(directory, cluster_id);
   }
   for (const char* name : kStateNames) break_hard_links(directory / name);
+  if (is_etcd_member) break_hard_links(directory / kEtcdStateName);
   std::ranges::for_each(list_foreign_directories(directory), label_foreign_directory);
 }
 
 void transfer_data_directory(const Path& directory, const std::string& previous_id, const std::string& new_id) {
-  if (!find_foreign_owner(directory, previous_id)) write_identity(directory, new_id);
+  if (!find_foreign_owner(directory, previous_id, /*is_etcd_member=*/true)) write_identity(directory, new_id);
 }
 
 std::string find_foreign_directory(const Path& directory) {

@@ -14,8 +14,9 @@ std::string read_identity(const Path& directory);
 
 // Makes the locked `directory` one of the cluster `cluster_id`. The files of another cluster move to a subdirectory, so
 // that the process starts as on an empty disk and nothing is deleted. That subdirectory is a whole data directory of
-// the other cluster.
-void claim_data_directory(const Path& directory, const std::string& cluster_id);
+// the other cluster. Without `is_etcd_member`, a subdirectory `etcd` can be another process's, and is no sign of a
+// cluster.
+void claim_data_directory(const Path& directory, const std::string& cluster_id, bool is_etcd_member);
 // Assigns the locked `directory`, with its files, to the cluster `new_id`, if it belongs to `previous_id`.
 void transfer_data_directory(const Path& directory, const std::string& previous_id, const std::string& new_id);
 

@@ -88,7 +88,7 @@ void disable_stack_cache(char** arguments) {
   File lock;
   if (config.disk_directories.empty()) {  // Otherwise the worker locks and claims each disk, and needs none of them.
     lock = lock_data_directory(config.data_directory);
-    claim_data_directory(config.data_directory, config.cluster_id);
+    claim_data_directory(config.data_directory, config.cluster_id, config.role == "metadata");
   }
   if (config.memory_bytes > 0) limit_process_memory(config.memory_bytes);
   if (const std::string host = get_address_host(config.address); host.starts_with("127.")) set_source_host(host);

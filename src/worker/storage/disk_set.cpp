@@ -124,7 +124,7 @@ void DiskSet::open_disk(Slot& slot) {
   lock.unlock();
   if (is_empty) prepare_empty_disk(slot.directory, table, has_stored_copy_);
   slot.lock = lock_data_directory(slot.directory);
-  claim_data_directory(slot.directory, cluster_id_);
+  claim_data_directory(slot.directory, cluster_id_, /*is_etcd_member=*/false);
   const auto disk = std::make_shared<Disk>(slot.directory);
   disk->check_readable();
   if (has_started_) disk->delete_scratch_files();
