@@ -1,6 +1,7 @@
 """`cluster recover` restores the ended batches, with their results and stored output."""
 
 import os
+import shutil
 import signal
 import time
 
@@ -10,7 +11,7 @@ from support.cluster import Cluster, wait_until
 from support.commands import read_log, try_command
 from support.data import build_table
 from support.disks import get_mounted_directory, limit_free_space, stall_fsync, start_on_small_disks
-from support.failpoint_gate import FailpointGate
+from support.failpoint_gate import FailpointBarrier, FailpointGate
 from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from support.storage import (
     assert_dataset_equals,
@@ -23,6 +24,7 @@ from support.storage import (
     restart_worker,
 )
 from test_catalog_recovery import list_worker_ids
+from test_decommission import request_drain
 from test_leader_limits import SCHEMA, TOP_ROWS, build_jobs, restart_with_cap
 from test_rollback_witnesses import TABLES, start_loaded_cluster
 from test_witness_quorum import restore_snapshots, take_snapshots
@@ -330,6 +332,34 @@ def test_archives_follow_the_recorders(start_cluster):
     cluster.run_command("cluster", "up")
     wait_until(lambda: not list_archives(cluster, "worker-[56]"), "the former recorders delete it")
     assert len(list_archives(cluster)) == 5
+
+
+def test_a_decommission_waits_for_the_archives(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 2)
+    run_ids = [f"night-{index}" for index in range(3)]
+    for run_id in run_ids:
+        run_named_batch(cluster, run_id)
+    barrier = FailpointBarrier(cluster, "archive.before_commit")
+    cluster.run_command("cluster", "up", "--workers", 4)
+    barrier.wait_for_thread()  # The repair has copied one archive.
+    old_ids = list_worker_ids([0, 1])
+    old_directories = [cluster.get_data_directory(worker_id) for worker_id in old_ids]
+    process = cluster.start_command("cluster", "decommission", *old_ids)
+
+    def is_drained_except_for_archives():
+        states = [request_drain(cluster, worker_id) for worker_id in old_ids]
+        return all(state["are_archives_pending"] and state["remaining_segment_count"] == 0 for state in states)
+
+    wait_until(is_drained_except_for_archives, "only the archives remain to be moved")
+    assert poll_until(lambda: process.poll() is not None, 3) is None
+    barrier.release_thread()
+    cluster.finish_command(process)
+    erase_control_plane(cluster)
+    for directory in old_directories:
+        shutil.rmtree(directory)
+    cluster.run_command("cluster", "recover")
+    assert list_batch_ids(cluster) == run_ids
+    assert_output_equals(cluster, run_ids[-1], TABLES[:1])
 
 
 def test_a_batch_that_ended_on_one_machine_is_archived_later(start_cluster):

@@ -18,6 +18,7 @@ from support.storage import (
     finish_ingest,
     generate_rows,
     ingest_rows,
+    kill_workers,
     list_segment_files,
     start_ingest,
 )
@@ -35,6 +36,21 @@ def request_drain(cluster, worker_id):
     status, body = send_request(cluster, "post", get_route(worker_id) + "/drain", {})
     assert status == 200, body
     return json.loads(body)
+
+
+def test_a_drain_does_not_start_while_ingests_need_the_worker(start_cluster):
+    cluster = start_cluster(worker_count=3)
+    tables = [generate_rows(500, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    cluster.wait_until_healthy()
+    kill_workers(cluster, ["worker-2"])
+    status, body = send_request(cluster, "post", get_route("worker-1") + "/drain", {})
+    assert status == 503 and "start the workers that are down" in body
+    process = cluster.start_command("cluster", "decommission", "worker-1")
+    ingest_rows(cluster, "t", tables[1])
+    cluster.start_process("worker-2")
+    cluster.finish_command(process)
+    assert_dataset_equals(cluster, "t", tables)
 
 
 def lose_and_recover_etcd(cluster, *options):

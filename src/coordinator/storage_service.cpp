@@ -37,7 +37,8 @@ struct StorageService::State {
         catalog(config, store, replicas, std::move(history)),
         placement(config, catalog, replicas, membership),
         uploads(catalog),
-        registry(config, catalog, replicas, placement, membership, uploads),
+        archives(catalog, replicas, store, config.credentials),
+        registry(config, catalog, replicas, placement, membership, uploads, archives),
         planner(replicas, disk_space),
         dispatcher(catalog, replicas, planner, store.get_epoch(), rpc_server),
         sync(catalog, replicas, dispatcher, activity, disk_space, store, membership, rpc_server),
@@ -52,7 +53,6 @@ struct StorageService::State {
         outputs(catalog, replicas, placement, uploads),
         files(catalog, replicas, config.credentials),
         tables(config, catalog, replicas, placement, uploads, files, store.get_epoch(), rpc_server),
-        archives(catalog, replicas, store, config.credentials),
         collector(catalog, replicas, uploads, outputs, store),
         recovery(catalog, replicas, config.credentials),
         routes(http_server, catalog, replicas, placement, membership, registry, recovery, operations) {
@@ -77,6 +77,7 @@ struct StorageService::State {
   CatalogService catalog;
   PlacementService placement;
   UploadTable uploads;
+  ArchiveStore archives;
   WorkerRegistry registry;
   RepairPlanner planner;
   TaskDispatcher dispatcher;
@@ -88,7 +89,6 @@ struct StorageService::State {
   JobOutputStore outputs;
   StoredFileReader files;
   TableStore tables;
-  ArchiveStore archives;
   GarbageCollector collector;
   CatalogRecovery recovery;
   StorageRoutes routes;

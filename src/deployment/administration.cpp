@@ -168,12 +168,14 @@ void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers
     uint64_t unavailable_count = 0;
     bool is_finished = true;
     bool is_needed_by_jobs = false;
+    bool are_archives_pending = false;
     for (const ProcessEntry& worker : workers) {
       const Json state = call_worker_route(cluster, "POST", worker, "/drain", {{"max_lost_segment_count", loss_limit}});
       segment_count += state.value("remaining_segment_count", uint64_t{0});
       unavailable_count = state.value("unavailable_segment_count", uint64_t{0});
       if (!loss_limit.is_null() && loss_limit > unavailable_count) loss_limit = unavailable_count;
       is_needed_by_jobs |= state.value("is_needed_by_jobs", false);
+      are_archives_pending |= state.value("are_archives_pending", false);
       is_finished &= state.at("is_finished").get<bool>();
     }
     if (is_finished) return;
@@ -188,6 +190,7 @@ void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers
                                 format_json(loss_limit));
       }
     }
+    if (are_archives_pending) progress += "; the archives of finished batches are being copied";
     if (is_needed_by_jobs) progress += "; a job without a spare round must end or be cancelled";
     show_progress(progress);
   }

@@ -239,6 +239,19 @@ void ArchiveStore::delete_copies(const Peer& peer, std::span<const uint64_t> con
     client_.call_method(peer.address, DeleteArchivesRequest{{std::from_range, chunk}}, {.timeout = kRepairCallTimeout});
 }
 
+bool ArchiveStore::are_copies_pending() {
+  if (!is_required() || catalog_.get_catalog().batch_archives.empty()) return false;
+  std::set<uint32_t> complete_domains;
+  std::set<uint32_t> usable_domains;
+  for (const Peer& recorder : list_peers(/*are_recorders=*/true)) {
+    const StorageWorker& worker = replicas_.get_worker(recorder.id);
+    const bool is_complete = std::ranges::contains(complete_recorders_, recorder);
+    if (is_complete) complete_domains.insert(recorder.domain);
+    if (is_complete || (worker.can_record && worker.has_free_space())) usable_domains.insert(recorder.domain);
+  }
+  return complete_domains.size() < std::min<size_t>(usable_domains.size(), kAcknowledgedCopyCount);
+}
+
 std::optional<ArchiveStore::Inventory> ArchiveStore::start_repair() {
   {
     const Lock lock = catalog_.acquire_lock();
@@ -264,6 +277,8 @@ std::optional<ArchiveStore::Inventory> ArchiveStore::start_repair() {
 void ArchiveStore::finish_repair(const Inventory& inventory) {
   Lock lock = catalog_.acquire_lock();
   if (!is_enabled()) return;
+  complete_recorders_ = repaired_recorders_;
+  std::erase_if(complete_recorders_, [&](const Peer& recorder) { return !inventory.contains(recorder.id); });
   std::vector<uint64_t> kept_hashes = list_content_hashes(catalog_.get_catalog());
   Inventory garbage;
   for (const auto& [id, hashes] : inventory) {

@@ -41,6 +41,9 @@ class ArchiveStore {
   // Calls wait_until_recorded unless it has waited for the entries of all archives.
   void wait_for_entries();
 
+  // Returns whether the repair has yet to give all archives to current recorders in two failure domains, and can do so.
+  // Unlike the other methods, it needs the catalog's lock.
+  bool are_copies_pending();
   // Returns the copies of the recorders that answer, or nothing unless they may differ from the catalog.
   std::optional<Inventory> start_repair();
   // Deletes the copies that the catalog does not list. If `inventory` has every recorder, each of them must have all
@@ -84,6 +87,7 @@ class ArchiveStore {
   // Guarded by the catalog's lock.
   std::multiset<uint64_t> pending_hashes_;  // Of the archives that are being written.
   std::set<WorkerId> stalled_workers_;      // Their last writes have timed out.
+  std::vector<Peer> complete_recorders_;    // The last repair left them with all archives.
   bool is_repair_due_ = true;
   uint64_t entry_count_ = 1;          // Of the appended entries. Those of earlier leaders count as one.
   uint64_t awaited_entry_count_ = 0;  // Of those for which wait_until_recorded has waited.

@@ -147,6 +147,7 @@ StorageRoutes::StorageRoutes(HttpServer& server, CatalogService& catalog, Replic
     return Json{{"is_finished", progress.is_finished && !is_needed_by_jobs},
                 {"remaining_segment_count", progress.remaining_segment_count},
                 {"unavailable_segment_count", progress.unavailable_segment_count},
+                {"are_archives_pending", progress.are_archives_pending},
                 {"is_needed_by_jobs", is_needed_by_jobs}};
   });
   server.add_json_route("DELETE", "/v1/workers/{index}/drain", [&](const HttpRequest& request, const Json&) {

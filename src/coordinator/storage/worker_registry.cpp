@@ -8,8 +8,14 @@
 namespace tercet {
 
 WorkerRegistry::WorkerRegistry(const ProcessConfig& config, CatalogService& catalog, ReplicaMap& replicas,
-                               PlacementService& placement, Membership& membership, const UploadTable& uploads)
-    : catalog_(catalog), replicas_(replicas), placement_(placement), membership_(membership), uploads_(uploads) {
+                               PlacementService& placement, Membership& membership, const UploadTable& uploads,
+                               ArchiveStore& archives)
+    : catalog_(catalog),
+      replicas_(replicas),
+      placement_(placement),
+      membership_(membership),
+      uploads_(uploads),
+      archives_(archives) {
   for (const WorkerId id : config.removed_workers) membership.mark_unconfigured(id);
   const Lock lock = catalog.acquire_lock();
   load_members();
@@ -117,6 +123,22 @@ void WorkerRegistry::check_remaining_domains(WorkerId id) {
               has_racks ? "racks" : "machines");
 }
 
+void WorkerRegistry::check_running_domains(WorkerId id) {
+  const auto takes_uploads = [&](const StorageWorker& worker) {
+    return !worker.info.is_draining && !replicas_.is_down_for(worker, 0s);
+  };
+  if (!takes_uploads(replicas_.get_worker(id))) return;
+  std::set<uint32_t> domains;
+  for (const auto& [other_id, other] : replicas_.get_workers()) {
+    if (other_id != id && takes_uploads(other)) domains.insert(other.domain);
+  }
+  if (domains.size() >= kAcknowledgedCopyCount) return;
+  throw_error(ErrorCode::kUnavailable,
+              "without worker {}, fewer than {} failure domains would be up, and ingests would fail; start the workers "
+              "that are down, or add one",
+              id, kAcknowledgedCopyCount);
+}
+
 bool WorkerRegistry::is_recorder_replaced(WorkerId id) const {
   const DatasetCatalog& catalog = catalog_.get_catalog();
   return !std::ranges::contains(catalog.recorders.ids, id) &&
@@ -130,6 +152,7 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id, LossLimit loss_limit, st
   Lock lock = catalog_.lock_for_serving();
   if (catalog_.get_catalog().removed_workers.contains(id)) return {.is_finished = true};
   check_remaining_domains(id);
+  check_running_domains(id);
   lock.unlock();
   const auto info = membership_.find_worker(id);
   const bool is_starting = info && !info->is_draining;
@@ -160,8 +183,9 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id, LossLimit loss_limit, st
       (catalog_.wait_until_recorded(lock, catalog.recorder_change_index) ||
        (is_recorder_replaced(id) && replicas_.is_down_for(replicas_.get_worker(id), kRecorderTimeout)));
   const size_t segment_count = count_dependent_segments(id, loss_limit).count;
-  return {segment_count == 0 && are_records_moved && !may_receive_segments, segment_count,
-          replicas_.count_segments(GroupHealth::kUnavailable)};
+  const bool are_archives_pending = !loss_limit && archives_.are_copies_pending();
+  return {segment_count == 0 && are_records_moved && !may_receive_segments && !are_archives_pending, segment_count,
+          replicas_.count_segments(GroupHealth::kUnavailable), are_archives_pending};
 }
 
 void WorkerRegistry::remove_worker(WorkerId id, bool is_configured, LossLimit loss_limit, std::string_view token_name) {

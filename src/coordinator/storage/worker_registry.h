@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/storage/archive_store.h"
 #include "coordinator/storage/placement_service.h"
 #include "coordinator/storage/upload_table.h"
 
@@ -12,6 +13,7 @@ struct DrainProgress {
   bool is_finished = false;
   size_t remaining_segment_count = 0;
   uint64_t unavailable_segment_count = 0;  // Of the whole cluster: no copy is up.
+  bool are_archives_pending = false;
 };
 
 // Stores the members and the removed workers in the catalog, so that both survive `cluster recover`, and decommissions
@@ -19,7 +21,8 @@ struct DrainProgress {
 class WorkerRegistry {
  public:
   WorkerRegistry(const ProcessConfig& config, CatalogService& catalog, ReplicaMap& replicas,
-                 PlacementService& placement, Membership& membership, const UploadTable& uploads);
+                 PlacementService& placement, Membership& membership, const UploadTable& uploads,
+                 ArchiveStore& archives);
 
   // These three need the catalog's lock, and the last two a serving catalog.
   // Applies the members and removals of a loaded or recovered catalog to the membership.
@@ -44,6 +47,8 @@ class WorkerRegistry {
   // Has the worker's segments of running ingests copied.
   void stage_uploaded_segments(WorkerId id);
   void check_remaining_domains(WorkerId id);
+  // Throws kUnavailable if the start of the worker's drain would stop the ingests.
+  void check_running_domains(WorkerId id);
   bool is_recorder_replaced(WorkerId id) const;
   void append_removal(WorkerId id, std::string_view token_name);
 
@@ -52,6 +57,7 @@ class WorkerRegistry {
   PlacementService& placement_;
   Membership& membership_;
   const UploadTable& uploads_;
+  ArchiveStore& archives_;
   Clock::time_point last_drain_start_time_;
   Clock::time_point resumed_drain_deadline_;
   std::set<WorkerId> requested_drain_ids_;  // The workers whose drain was requested from this leader.
