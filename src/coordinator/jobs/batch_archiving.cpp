@@ -71,7 +71,7 @@ bool BatchService::ensure_archive(BatchRun& batch) {
   // The holder of the mutex can be waiting for the load permit of `batch`.
   const KeyedMutex::Lock batch_lock(batch_mutexes_, summary.id, std::try_to_lock);
   if (!batch_lock.owns_key()) throw_error(ErrorCode::kUnavailable, "batch \"{}\" is being archived", summary.id);
-  archive_batch(services_, summary);
+  record_archive(services_, summary.id, ArchiveWrite::kRepair);
   return true;
 }
 

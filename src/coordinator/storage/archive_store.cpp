@@ -191,7 +191,7 @@ std::vector<WorkerId> ArchiveStore::put_archive(const std::string& batch_id, con
   // An entry without a copy still reveals a rollback of etcd.
   if (content_hash != previous_hash) {
     catalog_.append_change(SetBatchArchive{batch_id_hash, content_hash});
-    ++entry_count_;
+    if (kind == ArchiveWrite::kRepair) ++entry_count_;  // The other callers wait for their entries.
   }
   is_complete = holders.size() == recorders.size() && recorders == list_peers(/*are_recorders=*/true) &&
                 (previous_hash == 0 || previous_hash == content_hash);

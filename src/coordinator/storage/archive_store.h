@@ -89,7 +89,7 @@ class ArchiveStore {
   std::set<WorkerId> stalled_workers_;      // Their last writes have timed out.
   std::vector<Peer> complete_recorders_;    // The last repair left them with all archives.
   bool is_repair_due_ = true;
-  uint64_t entry_count_ = 1;          // Of the appended entries. Those of earlier leaders count as one.
+  uint64_t entry_count_ = 1;          // Of the entries of repairs. Those of earlier leaders count as one.
   uint64_t awaited_entry_count_ = 0;  // Of those for which wait_until_recorded has waited.
   // Used by the thread that repairs.
   std::vector<Peer> repaired_recorders_;
