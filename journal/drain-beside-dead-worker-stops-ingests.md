@@ -6,9 +6,11 @@
 
 **Cause.** A draining worker takes no uploads, and the check before a drain counted workers that were down as remaining.
 
-**Fix.** The drain of a running worker starts only while two other failure domains are up. It could not have ended without them. The command waits a minute for
-them, and then names the cause. The manual says how to end a drain.
+**Failed attempt.** A check only at the start of the drain missed a worker that had died a few milliseconds earlier.
 
-**Not covered.** If the last spare domain fails after the drain has started, ingests wait until it returns or the drain is ended.
+**Fix.** Each request for a drain checks that two other failure domains are up, and otherwise cancels the drain, which could not end without them.
+The command repeats its request for a minute, and then names the cause.
 
-**Test.** `decommission: a_drain_does_not_start_while_ingests_need_the_worker`.
+**Limit.** A worker whose decommission was interrupted stays draining, also through a later outage. Repeating the command, or the route that the manual names, ends that.
+
+**Test.** `decommission: no_worker_is_drained_while_ingests_need_it`.

@@ -38,14 +38,18 @@ def request_drain(cluster, worker_id):
     return json.loads(body)
 
 
-def test_a_drain_does_not_start_while_ingests_need_the_worker(start_cluster):
+@pytest.mark.parametrize("has_started", [False, True])
+def test_no_worker_is_drained_while_ingests_need_it(start_cluster, has_started):
     cluster = start_cluster(worker_count=3)
     tables = [generate_rows(500, seed) for seed in range(2)]
     ingest_rows(cluster, "t", tables[0])
     cluster.wait_until_healthy()
+    if has_started:
+        request_drain(cluster, "worker-1")
     kill_workers(cluster, ["worker-2"])
-    status, body = send_request(cluster, "post", get_route("worker-1") + "/drain", {})
-    assert status == 503 and "start the workers that are down" in body
+    if not has_started:
+        status, body = send_request(cluster, "post", get_route("worker-1") + "/drain", {})
+        assert status == 503 and "start the workers that are down" in body
     process = cluster.start_command("cluster", "decommission", "worker-1")
     ingest_rows(cluster, "t", tables[1])
     cluster.start_process("worker-2")

@@ -123,20 +123,16 @@ void WorkerRegistry::check_remaining_domains(WorkerId id) {
               has_racks ? "racks" : "machines");
 }
 
-void WorkerRegistry::check_running_domains(WorkerId id) {
-  const auto takes_uploads = [&](const StorageWorker& worker) {
-    return !worker.info.is_draining && !replicas_.is_down_for(worker, 0s);
-  };
-  if (!takes_uploads(replicas_.get_worker(id))) return;
+bool WorkerRegistry::is_needed_by_ingests(WorkerId id) {
+  const StorageWorker& worker = replicas_.get_worker(id);
+  // A drain in progress outlasts a restart of the leader or of another worker.
+  const Duration down_duration = worker.info.is_draining ? kWorkerReportTimeout : 0s;
   std::set<uint32_t> domains;
   for (const auto& [other_id, other] : replicas_.get_workers()) {
-    if (other_id != id && takes_uploads(other)) domains.insert(other.domain);
+    if (other_id != id && !other.info.is_draining && !replicas_.is_down_for(other, down_duration))
+      domains.insert(other.domain);
   }
-  if (domains.size() >= kAcknowledgedCopyCount) return;
-  throw_error(ErrorCode::kUnavailable,
-              "without worker {}, fewer than {} failure domains would be up, and ingests would fail; start the workers "
-              "that are down, or add one",
-              id, kAcknowledgedCopyCount);
+  return domains.size() < kAcknowledgedCopyCount && !replicas_.is_down_for(worker, 0s);
 }
 
 bool WorkerRegistry::is_recorder_replaced(WorkerId id) const {
@@ -152,9 +148,19 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id, LossLimit loss_limit, st
   Lock lock = catalog_.lock_for_serving();
   if (catalog_.get_catalog().removed_workers.contains(id)) return {.is_finished = true};
   check_remaining_domains(id);
-  check_running_domains(id);
+  const bool is_needed = is_needed_by_ingests(id);
   lock.unlock();
   const auto info = membership_.find_worker(id);
+  if (is_needed) {
+    if (info && info->is_draining) {
+      membership_.set_draining(id, false);
+      log_audit_event(token_name, "worker.cancel-drain", info->description.name);
+    }
+    throw_error(ErrorCode::kUnavailable,
+                "without worker {}, fewer than {} failure domains would be up, and ingests would fail; start the "
+                "workers that are down, or add one",
+                id, kAcknowledgedCopyCount);
+  }
   const bool is_starting = info && !info->is_draining;
   if (is_starting) {
     membership_.set_draining(id, true);

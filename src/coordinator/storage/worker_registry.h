@@ -47,8 +47,8 @@ class WorkerRegistry {
   // Has the worker's segments of running ingests copied.
   void stage_uploaded_segments(WorkerId id);
   void check_remaining_domains(WorkerId id);
-  // Throws kUnavailable if the start of the worker's drain would stop the ingests.
-  void check_running_domains(WorkerId id);
+  // Returns whether the worker is running, and too few other failure domains take uploads.
+  bool is_needed_by_ingests(WorkerId id);
   bool is_recorder_replaced(WorkerId id) const;
   void append_removal(WorkerId id, std::string_view token_name);
 
