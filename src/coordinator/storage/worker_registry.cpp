@@ -125,10 +125,10 @@ void WorkerRegistry::check_remaining_domains(WorkerId id) {
 
 bool WorkerRegistry::is_needed_by_ingests(WorkerId id) {
   const StorageWorker& worker = replicas_.get_worker(id);
-  // A drain in progress outlasts a restart of the leader or of another worker.
-  const Duration down_duration = worker.info.is_draining ? kWorkerReportTimeout : 0s;
   std::set<uint32_t> domains;
   for (const auto& [other_id, other] : replicas_.get_workers()) {
+    // A new leader keeps a drain until the reports are overdue.
+    const Duration down_duration = worker.info.is_draining && !other.has_reported() ? kWorkerReportTimeout : 0s;
     if (other_id != id && !other.info.is_draining && !replicas_.is_down_for(other, down_duration))
       domains.insert(other.domain);
   }
