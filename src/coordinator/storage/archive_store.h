@@ -13,7 +13,8 @@ enum class ArchiveWrite : uint8_t {
 };
 
 // The batch archives: their entries in the catalog, and their copies on the recorders. Jobs also run while only one
-// machine is up, so no method waits for a recorder that is down. Its methods take the catalog's lock.
+// machine is up, so no method waits for a recorder that is down, except that a new leader awaits the first reports. Its
+// methods take the catalog's lock.
 class ArchiveStore {
  public:
   // Returns an archive from etcd, or nothing if the batch has none.
@@ -28,6 +29,8 @@ class ArchiveStore {
 
   // Returns the content hash that the catalog lists, or 0.
   uint64_t find_archive(const std::string& batch_id);
+  // Returns whether the ended batch needs put_archive. If so, it throws as CatalogService::lock_for_serving.
+  bool is_archive_missing(const std::string& batch_id);
   // Writes the copies, and then lists the archive, unless it was removed meanwhile. Returns the workers that have it.
   std::vector<WorkerId> put_archive(const std::string& batch_id, const ContentReader& read_content, ArchiveWrite kind);
   // Throws as CatalogService::check_batches_current if the batch has an archive.
@@ -35,7 +38,12 @@ class ArchiveStore {
   // These two wait for the changes so far. The second gives up if too few recorders are up.
   void wait_until_durable();
   void wait_until_recorded();
+  // Calls wait_until_recorded unless it has waited for the entries of all archives.
+  void wait_for_entries();
 
+  // Returns whether the repair has yet to give all archives to current recorders in two failure domains, and can do so.
+  // Unlike the other methods, it needs the catalog's lock.
+  bool are_copies_pending();
   // Returns the copies of the recorders that answer, or nothing unless they may differ from the catalog.
   std::optional<Inventory> start_repair();
   // Deletes the copies that the catalog does not list. If `inventory` has every recorder, each of them must have all
@@ -57,10 +65,13 @@ class ArchiveStore {
     bool operator==(const Peer&) const = default;
   };
 
-  // These three need the lock.
+  // These five need the lock.
+  bool is_required() const;
   bool is_enabled() const;
   std::vector<Peer> list_peers(bool are_recorders);
   bool are_two_domains_running(std::span<const Peer> peers);
+  // A new leader lists each worker as down until it reports. Waits for enough reports, or until they are overdue.
+  void wait_for_recorders(Lock& lock);
 
   std::vector<WorkerId> write_copies(std::span<const Peer> peers, uint64_t content_hash, ByteSpan content,
                                      ArchiveWrite kind);
@@ -76,7 +87,10 @@ class ArchiveStore {
   // Guarded by the catalog's lock.
   std::multiset<uint64_t> pending_hashes_;  // Of the archives that are being written.
   std::set<WorkerId> stalled_workers_;      // Their last writes have timed out.
+  std::vector<Peer> complete_recorders_;    // The last repair left them with all archives.
   bool is_repair_due_ = true;
+  uint64_t entry_count_ = 1;          // Of the entries of repairs. Those of earlier leaders count as one.
+  uint64_t awaited_entry_count_ = 0;  // Of those for which wait_until_recorded has waited.
   // Used by the thread that repairs.
   std::vector<Peer> repaired_recorders_;
   Clock::time_point next_repair_time_;
