@@ -6,6 +6,8 @@
 
 **Cause.** `check_connection` returns if any row is a retraction, and Google's key has only the endpoints, for all intervals.
 
-**State.** Open, no fix tried.
+**Fix.** A Google row keeps its reporter and a hash of its time and counters, also if it is a retraction. It cancels only that entry, both within an ingest and in the sample of earlier ones.
 
-**Test.** `test_a_retracted_entry_does_not_hide_the_second_reporter` in `tests/test_open_registry_finds.py`, an expected failure.
+**Cost.** The sample has one entry for each connection and reporter. The retraction of exactly that entry removes the connection from the sample, although others may be live, so it then is one of the [unsampled ones](traffic-repeated-across-ingests.md).
+
+**Test.** `test_a_retracted_entry_does_not_hide_the_second_reporter` in `tests/test_ingest_repeated_traffic.py`.

@@ -195,3 +195,29 @@ def test_an_exporter_that_repeats_its_counters_needs_an_option():
 )
 def test_symmetric_traffic_needs_no_option(rows, expected_counts):
     assert list_byte_counts(format_nfdump_rows(*rows)) == expected_counts
+
+
+@pytest.mark.parametrize("first_count", [0, 1], ids=["one_ingest", "two_ingests"])
+@pytest.mark.parametrize(
+    ("entries", "expected_byte_count"),
+    [
+        ([("SRC", 1000, 1), ("DEST", 1000, 1), ("SRC", 5, 1), ("SRC", 5, -1)], None),
+        ([("SRC", 1000, 1), ("DEST", 1000, 1), ("SRC", 5, -1)], None),
+        ([("SRC", 1000, 1), ("DEST", 1000, 1), ("DEST", 5, 1), ("DEST", 5, -1)], None),
+        ([("SRC", 1000, 1), ("SRC", 1000, -1), ("DEST", 800, 1)], 800),
+        ([("SRC", 1000, 1), ("SRC", 5, 1), ("SRC", 5, -1)], 1000),
+    ],
+)
+def test_a_retracted_entry_does_not_hide_the_second_reporter(
+    cluster, dataset, entries, expected_byte_count, first_count
+):
+    rows = [make_google_entry(name, 1, size, is_wrapped=True) | {"sign": sign} for name, size, sign in entries]
+    if first_count > 0:
+        ingest_text(cluster, dataset, format_lines(*rows[:first_count]))
+    result = try_ingest(cluster, dataset, format_lines(*rows[first_count:]))
+    if expected_byte_count is None:
+        assert result.returncode == 2
+        assert "would be stored twice" in result.stderr
+    else:
+        assert result.returncode == 0, result.stderr
+        assert sum_column(cluster, dataset, "bytes") == expected_byte_count

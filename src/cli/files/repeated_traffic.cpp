@@ -97,10 +97,10 @@ TrafficComparison compare_traffic(const ConnectionRegistry& connections, Registr
   std::map<Row, Row> repeating_rows;  // By stored row.
   connections.visit_matches(stored_rows, [&](const Row& stored_row, const Row& row) {
     // A retraction need not cancel all of an hour's events.
-    const bool cancels_row = is_retraction && row.duration_bits == stored_row.duration_bits && row.kind != kSuricata;
-    if (cancels_row || row.is_retraction()) {
+    const bool cancels_zeek_row = is_retraction && row.is_zeek_row() && row.duration_bits == stored_row.duration_bits;
+    if (cancels_zeek_row || row.cancels_row(stored_row)) {
       retracted_rows.insert(stored_row);
-    } else if (!is_retraction && row.repeats_traffic(stored_row)) {
+    } else if (!is_retraction && !row.is_retraction() && row.repeats_traffic(stored_row)) {
       repeating_rows.emplace(stored_row, row);
     }
   });

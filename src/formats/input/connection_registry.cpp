@@ -13,16 +13,27 @@ using enum ConnectionRegistry::RowKind;
 
 constexpr size_t kMaxSampledDayCount = 256;  // Their samples take up to 1 MiB of a commit.
 
-std::pair<uint64_t, uint32_t> get_key(const Row& row) { return {row.connection_hash, row.start_time_bits}; }
+std::pair<uint64_t, uint32_t> get_key(const Row& row) {
+  return {row.connection_hash, row.kind == kGoogle ? 0 : row.start_time_bits};
+}
+
+// For the Google Cloud `rows` of one connection. An entry that another row retracts does not count.
+bool has_several_reporters(std::span<const Row> rows) {
+  std::map<std::pair<uint32_t, uint32_t>, int64_t> net_counts;  // By reporter and entry.
+  for (const Row& row : rows)
+    net_counts[{uint32_t{row.duration_bits}, row.start_time_bits / 2}] += row.is_retraction() ? -1 : 1;
+  std::erase_if(net_counts, [](const auto& entry) { return entry.second <= 0; });
+  return !net_counts.empty() && net_counts.begin()->first.first != net_counts.rbegin()->first.first;
+}
 
 void check_connection(std::span<const Row> rows) {
-  if (std::ranges::any_of(rows, &Row::is_retraction)) return;
   if (std::ranges::all_of(rows, [&](const Row& row) { return row.duration_bits == rows[0].duration_bits; })) return;
-  check_input(rows[0].kind != kGoogle,
+  check_input(rows[0].kind != kGoogle || !has_several_reporters(rows),
               "the Google Cloud log has a connection that two ends report, so its traffic would be stored twice; pass "
               "--skip-type DEST to omit every entry with that reporter, also of inbound traffic that no source "
               "reports, or --store-type DEST to store both, or --keep jsonPayload.reporter to filter in jobs; name "
               "SRC_GATEWAY and DEST_GATEWAY too if the log has them");
+  if (std::ranges::any_of(rows, &Row::is_retraction)) return;
   check_input(std::ranges::none_of(rows, [](const Row& row) { return row.kind == kUnnamedZeek; }),
               "Zeek rows without _path repeat a connection with another duration, as the running counters of "
               "conn_long and open_conn do; pass --skip-type conn_long and put that name in _path or in the file name "

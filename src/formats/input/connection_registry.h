@@ -20,14 +20,16 @@ namespace tercet {
 class ConnectionRegistry {
  public:
   static constexpr uint32_t kDurationMask = (1U << 30) - 1;
-  static constexpr uint32_t kRetractionBits = kDurationMask;  // The `duration_bits` of a row with a negative sign.
+  static constexpr uint32_t kRetractionBits = kDurationMask;  // The `duration_bits` of a negative Zeek row.
   static constexpr size_t kSampleSize = 128;
 
   // These values are stored; see cli/files/repeated_traffic.h.
   enum class RowKind : uint8_t {
     kUnnamedZeek,
     kNamedZeek,
-    kGoogle,    // `duration_bits` is a hash of the reporter.
+    // `duration_bits` is a hash of the reporter. `start_time_bits` is a hash of the entry's time and counters, or 0 if
+    // unknown, and does not identify the connection. Its lowest bit is set for a negative sign.
+    kGoogle,
     kSuricata,  // The row stands for an hour of one exporter, and `duration_bits` is 1 for netflow events.
   };
 
@@ -38,8 +40,15 @@ class ConnectionRegistry {
     RowKind kind : 2 = RowKind::kUnnamedZeek;
 
     bool is_zeek_row() const { return kind <= RowKind::kNamedZeek; }
-    bool is_retraction() const { return duration_bits == kRetractionBits; }
-    // For two rows of one connection.
+    bool is_retraction() const {
+      return kind == RowKind::kGoogle ? (start_time_bits & 1) != 0 : duration_bits == kRetractionBits;
+    }
+    // These two are for two rows of one connection.
+    bool cancels_row(const Row& other) const {
+      if (kind != RowKind::kGoogle) return is_retraction();
+      return is_retraction() && duration_bits == other.duration_bits &&
+             (other.start_time_bits == 0 || start_time_bits == other.start_time_bits + 1);
+    }
     bool repeats_traffic(const Row& other) const {
       return duration_bits != other.duration_bits && (kind != RowKind::kNamedZeek || other.kind != kind);
     }

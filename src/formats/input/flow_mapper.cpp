@@ -294,11 +294,12 @@ class FlowMapper final : public RecordMapper {
       const std::optional<double> number = text.empty() ? 0 : try_parse_number<double>(text);
       record[word] = number ? encode_f64(*number) : hash_bytes(view_bytes(text));
     }
+    const uint64_t entry_hash =
+        hash_bytes(view_bytes(std::array{record[kStartTime], record[kByteCount], record[kPacketCount]}));
     const ConnectionRegistry::Row row{
         .connection_hash = hash_endpoints(1, record),
-        .duration_bits = static_cast<uint32_t>(has_negative_sign(reader) ? ConnectionRegistry::kRetractionBits
-                                                                         : hash_bytes(view_bytes(reporter))) &
-                         ConnectionRegistry::kDurationMask,
+        .start_time_bits = static_cast<uint32_t>(2 * entry_hash + (has_negative_sign(reader) ? 1 : 0)),
+        .duration_bits = static_cast<uint32_t>(hash_bytes(view_bytes(reporter))) & ConnectionRegistry::kDurationMask,
         .kind = ConnectionRegistry::RowKind::kGoogle};
     rows.push_back({row, get_start_hour(record) / 24});
   }
