@@ -18,6 +18,6 @@ and each append would then be refused until the deleting commit expires.
 
 **Cost.** An ingest of new Delta Lake files reads the index, 0.9 s beside 100,000 files instead of 0.07 s, and reads each new file once more per schema. An append of 10 million rows took 2.1 to 2.6 s instead of 0.9 s. After a match it reads current files until one has the record. An append is refused if such a record returns after it has left all current files.
 
-**Open.** A reload that lacks the first record of each deleted file, or that follows a move of the table. A follower also stores the other files of a reload whose first record it has refused (TF7). Listing all sampled records of the files that have left the table is left to try.
+**Open.** A reload that lacks the first record of each deleted file, or that follows a move of the table. Listing all sampled records of the files that have left the table is left to try.
 
 **Tests.** `test_a_reload_that_the_log_does_not_show_is_refused` in `tests/test_ingest_delta_reloads.py`, and an expected failure in `tests/test_open_table_finds.py`.

@@ -1,13 +1,18 @@
 """The reloaded rows of a Delta Lake file are not stored again, whatever the log says about them."""
 
 import json
+import os
+import re
+import select
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from support.cluster import wait_until
 from support.commands import try_command, write_text
 from test_ingest_delta_history import MODES, REFUSAL, DeltaTable
 from test_ingest_file_rules import ingest_on_host, needs_namespaces
+from test_ingest_follow import stop_follower
 from test_ingest_table_formats import write_log_file, write_values
 
 
@@ -158,3 +163,31 @@ def test_an_append_ignores_an_unreadable_file_outside_its_input(cluster):
         write_partition(str(day), n=values, m=[0, 0])
         cluster.run_command("ingest", table.dataset, table.directory / str(day), "--skip-stored", "--drop", "day")
     assert table.read_values() == [1, 2, 3, 5, 5, 5]
+
+
+@pytest.mark.parametrize("is_vacuumed", [False, True])
+def test_a_follower_stores_no_file_of_a_refused_reload(cluster, is_vacuumed):
+    table = DeltaTable(cluster)
+    table.write_commit({"a": [1, 2, 3, 4, 5]}, partitionValues={"load": "1"})
+    table.store_new("--drop", "load")
+    table.write_commit(removed=["a"])
+    if is_vacuumed:
+        (table.directory / "a").unlink()
+    table.write_commit({"b": [2, 1], "c": [4, 3]}, partitionValues={"load": "2"})
+    table.write_commit({"d": [9]}, partitionValues={"load": "3"})
+    follower, errors = table.start_ingest("--follow", "--interval", 0.1), bytearray()
+
+    def list_bad_files():
+        if select.select([follower.stderr], [], [], 0)[0]:
+            errors.extend(os.read(follower.stderr.fileno(), 65536))
+        return sorted(re.findall(r"bad file: cannot verify which records of \S+/(\w) ", errors.decode()))
+
+    def wait_for_files(names, new_values):
+        expected_names, expected_values = ("".join(names), []) if is_vacuumed else (names[0], new_values)
+        expected = (sorted(expected_names), [1, 2, 3, 4, 5, *expected_values])
+        wait_until(lambda: (list_bad_files(), table.read_values()) == expected, f"the state {expected}")
+
+    wait_for_files(["bc", "d"], [9])
+    table.write_commit({"e": [5], "f": [10]}, partitionValues={"load": "2"})
+    wait_for_files(["bce", "df"], [9, 10])
+    stop_follower(table, follower)

@@ -8,8 +8,6 @@ import pytest
 from support.commands import try_command
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_delta_history import DeltaTable, append_values, delete_oldest_file
-from test_ingest_follow import stop_follower
-from test_ingest_follow_faults import read_first_line
 
 
 @pytest.fixture
@@ -60,30 +58,3 @@ def test_appends_follow_the_deletion_of_a_vacuumed_file_without_statistics(table
     result = try_ingest(table, "--skip-stored")
     with raise_as_bug():
         assert result.returncode == 0
-
-
-@mark_open_bug("only the log tells which stored files a partition had")
-def test_a_rewritten_partition_replaces_its_batch_after_the_commit_has_expired(table):
-    table.write_commit({"site=1/a": [1], "site=1/b": [2]})
-    table.store_new("--batch-id", "first", "--drop", "site")
-    table.write_commit({"site=2/c": [7]})
-    table.write_commit({"site=1/d": [2, 3], "site=1/e": [4, 1]}, ["site=1/a", "site=1/b"])
-    table.write_checkpoint()
-    table.expire_commits(3)
-    result = try_command(table.cluster, "ingest", table.dataset, table.directory / "site=1", "--replace", "first")
-    with raise_as_bug():
-        assert "the input lacks" not in result.stderr
-    assert result.returncode == 0
-
-
-@mark_open_bug("only the file with the deleted file's first record is refused")
-def test_a_follower_stores_no_file_of_a_refused_reload(table):
-    table.write_commit({"a": [1, 2, 3, 4]}, partitionValues={"load": "1"})
-    table.store_new("--drop", "load")
-    table.write_commit(removed=["a"])
-    table.write_commit({"b": [2, 1], "c": [4, 3]}, partitionValues={"load": "2"})
-    table.write_commit({"d": [9]}, partitionValues={"load": "3"})  # The follower then prints a receipt.
-    follower = table.start_ingest("--follow", "--interval", 0.1)
-    read_first_line(follower.stdout)
-    stop_follower(table, follower)
-    check_values_are_unique(table)

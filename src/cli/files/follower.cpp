@@ -9,6 +9,7 @@
 #include "base/feature_version_source.h"
 #include "base/hash.h"
 #include "cli/files/bad_files.h"
+#include "cli/files/table_sources.h"
 #include "cli/terminal.h"
 #include "client/ingest_uploader.h"
 
@@ -46,6 +47,7 @@ enum class FileState : uint8_t {
   kStored,
   kInvalid,
   kUnreadable,  // Unlike an invalid file, it is tried again without a change.
+  kReloaded,    // It is refused for a stored first record, and tried again with each new file of its table.
 };
 
 struct FollowedFile {
@@ -86,10 +88,10 @@ class Follower {
       batch.push_back(&file);
       batch_bytes += file.input.size.value_or(0);
       if (batch.size() < kMaxCommitFileCount && batch_bytes < kMaxCommitBytes) continue;
-      store_files(std::exchange(batch, {}));
+      store_files(add_reloaded_files(std::exchange(batch, {})));
       batch_bytes = 0;
     }
-    store_files(std::move(batch));
+    store_files(add_reloaded_files(std::move(batch)));
     send_report();
   }
 
@@ -155,13 +157,34 @@ class Follower {
     marker_ = marker;
   }
 
+  // Returns `files`, and the refused files of their tables that can show them to be reloaded too.
+  std::vector<FollowedFile*> add_reloaded_files(std::vector<FollowedFile*> files) {
+    std::set<std::string_view> directories;
+    for (const FollowedFile* file : files) directories.insert(file->input.table_directory);
+    for (FollowedFile& file : files_ | std::views::values) {
+      if (file.state == FileState::kReloaded && directories.contains(file.input.table_directory))
+        files.push_back(&file);
+    }
+    return files;
+  }
+
   // Stores `files` in one commit, without those that change or that an error concerns.
   void store_files(std::vector<FollowedFile*> files) {
     for (size_t error_count = 0; !is_stop_requested;) {
-      std::erase_if(files, [](const FollowedFile* file) { return !file->is_pending() || file->has_changed(); });
+      std::erase_if(files, [](const FollowedFile* file) {
+        return (!file->is_pending() && file->state != FileState::kReloaded) || file->has_changed();
+      });
       if (files.empty()) return;
       try {
         return commit_files(files);
+      } catch (const ReloadError& error) {
+        std::erase_if(files, [&](FollowedFile* file) {
+          const auto entry = error.get_files().find(file->input.path);
+          if (entry == error.get_files().end()) return false;
+          if (file->state != FileState::kReloaded) report_bad_file(*file, make_moved_rows_error(entry->first));
+          if (entry->second) file->state = FileState::kReloaded;
+          return true;
+        });
       } catch (const Error& error) {
         if (std::ranges::any_of(files, &FollowedFile::has_changed)) continue;
         evaluate_failpoint("follow.before_find_bad_files");

@@ -459,13 +459,24 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
   }
   check_reloaded_copies(reloaded_files, registry);
   const std::map<RegistryKey, std::string> untracked_ingest_ids = find_untracked_ingests(files, registry);
+  const auto has_new_content = [&](const TrackedFile& file) {
+    return file.records.count > 0 && !is_content_stored(file, registry) &&
+           !untracked_ingest_ids.contains(file.make_content_key());
+  };
+  if (std::ranges::any_of(reinserted_files, [&](const TrackedFile* file) { return has_new_content(*file); })) {
+    std::vector<const TrackedFile*> unstored_files;
+    for (const TrackedFile& file : files) {
+      if (has_new_content(file)) unstored_files.push_back(&file);
+    }
+    check_files_not_reloaded(unstored_files, registry, options);
+  }
 
   std::map<RegistryKey, size_t> first_indexes;  // In `new_files`, by content.
   std::vector<TrackedFile> new_files;
   std::vector<TrackedFile> stored_files;
   for (TrackedFile& file : files) {
     const RegistryKey key = file.make_content_key();
-    if (file.records.count == 0 || is_content_stored(file, registry) || untracked_ingest_ids.contains(key)) {
+    if (!has_new_content(file)) {
       unchanged_files.emplace(file.input.canonical_path, file);
       stored_files.push_back(std::move(file));
     } else if (const auto [first, is_new] = first_indexes.try_emplace(key, new_files.size());

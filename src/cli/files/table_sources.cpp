@@ -181,9 +181,9 @@ std::set<uint64_t> find_checksums(const TrackedFile& file, std::span<const uint6
   return found_checksums;
 }
 
-// Returns the ascending first records of the live files that have left the table of `new_files`, and that are in those.
-std::vector<uint64_t> list_reloaded_records(std::span<const TrackedFile* const> new_files, RegistryView& registry,
-                                            const InputOptions& options) {
+// Returns the live files that have left the table of `new_files`, and whose first record is in those.
+std::vector<FileVersion> list_reloaded_sources(std::span<const TrackedFile* const> new_files, RegistryView& registry,
+                                               const InputOptions& options) {
   std::set<uint64_t> checksums;
   std::set<std::string> new_paths;
   for (const TrackedFile* file : new_files) {
@@ -200,22 +200,33 @@ std::vector<uint64_t> list_reloaded_records(std::span<const TrackedFile* const> 
   fetch_histories(sources, file, registry);
   std::erase_if(sources, [&](const FileVersion& source) { return count_live_duplicates(source, file, registry) <= 0; });
   remove_recurring_sources(sources, file, new_paths, options);
+  return sources;
+}
+
+std::vector<uint64_t> sort_first_records(std::span<const FileVersion> sources) {
   std::vector records(std::from_range, sources | std::views::transform(&FileVersion::first_record_checksum));
   std::ranges::sort(records);
   return records;
+}
+
+// Returns those of `files` that are new to their table's dataset, by `table_directory`.
+std::map<std::string, std::vector<const TrackedFile*>> group_new_files(auto&& files, const RegistryView& registry) {
+  std::map<std::string, std::vector<const TrackedFile*>> tables;
+  for (const TrackedFile* file : files) {
+    if (file->input.table_version != nullptr && file->records.count > 0 &&
+        find_path_version(*file, registry) == nullptr)
+      tables[file->input.table_directory].push_back(file);
+  }
+  return tables;
 }
 
 // Adds the `files` that have the first record of a stored file which has left their table. This needs no commit of the
 // log, and compares records instead of the table's columns, of which the dataset may lack some.
 void find_reloaded_files(std::span<const TrackedFile> files, RegistryView& registry, const InputOptions& options,
                          std::set<const TrackedFile*>& matching_files) {
-  std::map<std::string, std::vector<const TrackedFile*>> tables;  // The new files, by `table_directory`.
-  for (const TrackedFile& file : files) {
-    if (file.input.table_version != nullptr && file.records.count > 0 && find_path_version(file, registry) == nullptr)
-      tables[file.input.table_directory].push_back(&file);
-  }
-  for (const std::vector<const TrackedFile*>& new_files : tables | std::views::values) {
-    const std::vector<uint64_t> records = list_reloaded_records(new_files, registry, options);
+  const auto get_address = [](const TrackedFile& file) { return &file; };
+  for (const auto& [directory, new_files] : group_new_files(files | std::views::transform(get_address), registry)) {
+    const std::vector<uint64_t> records = sort_first_records(list_reloaded_sources(new_files, registry, options));
     for (const TrackedFile* file : new_files) {
       if (!find_checksums(*file, records, options).empty()) matching_files.insert(file);
     }
@@ -291,6 +302,14 @@ std::map<uint64_t, size_t> count_known_siblings(const TrackedFile& file, Registr
 
 }  // namespace
 
+Error make_moved_rows_error(const std::string& path) {
+  return {ErrorCode::kInvalidInput,
+          format_text("cannot verify which records of {} are stored, since its Delta Lake table may have moved them "
+                      "from other files; ingest the table into a new dataset, or if none of them is stored, ingest "
+                      "them with a new --batch-id and without --skip-stored",
+                      path)};
+}
+
 void exempt_initial_versions(std::span<TrackedFile> files, RegistryView& registry) {
   const std::map<const LoggedTableVersion*, RegistryKey> keys = make_version_keys(files);
   registry.fetch_entries(std::vector(std::from_range, keys | std::views::values));
@@ -363,6 +382,32 @@ void check_reloaded_copies(std::span<const TrackedFile* const> files, RegistryVi
   }
 }
 
+void check_files_not_reloaded(std::span<const TrackedFile* const> files, RegistryView& registry,
+                              const InputOptions& options) {
+  for (const auto& [directory, new_files] : group_new_files(files, registry)) {
+    const std::vector<FileVersion> sources = list_reloaded_sources(new_files, registry, options);
+    const std::vector<uint64_t> records = sort_first_records(sources);
+    std::map<std::string, bool> refused_files;
+    std::map<std::string, std::vector<const TrackedFile*>> partitions;  // The other files, by their partition values.
+    for (const TrackedFile* file : new_files) {
+      if (find_checksums(*file, records, options).empty()) {
+        partitions[file->make_sibling("").identity].push_back(file);
+      } else {
+        refused_files[file->input.path] = true;
+      }
+    }
+    if (refused_files.empty()) continue;
+    std::set<const TrackedFile*> matching_files;
+    SourceComparison comparison(matching_files, options);
+    for (const std::vector<const TrackedFile*>& partition_files : partitions | std::views::values) {
+      for (const FileVersion& source : sources) comparison.add_source(partition_files, source, registry);
+    }
+    comparison.compare_pending_parts();
+    for (const TrackedFile* file : matching_files) refused_files.emplace(file->input.path, false);
+    throw ReloadError(std::move(refused_files));
+  }
+}
+
 std::vector<RegistryEntry> list_range_entries(std::span<const TrackedFile> files) {
   constexpr size_t kMaxRangeCount = 32;
   std::vector<RegistryEntry> entries;
@@ -401,12 +446,6 @@ bool may_have_unknown_sources(const TrackedFile& file, const RegistryView& regis
   return file.input.provenance.may_be_rewritten && registry.get_position().created_sequence != 0;
 }
 
-void refuse_moved_rows(const TrackedFile& file) {
-  throw_error(ErrorCode::kInvalidInput,
-              "cannot verify which records of {} are stored, since its Delta Lake table may have moved them from other "
-              "files; ingest the table into a new dataset, or if none of them is stored, ingest them with a new "
-              "--batch-id and without --skip-stored",
-              file.input.path);
-}
+void refuse_moved_rows(const TrackedFile& file) { throw make_moved_rows_error(file.input.path); }
 
 }  // namespace tercet

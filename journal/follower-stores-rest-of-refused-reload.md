@@ -1,0 +1,16 @@
+# A follower stored the other files of a refused Delta Lake reload (TF7)
+
+**Found by** the ingest tester (a model).
+
+**Symptom.** A stored file was deleted, and its rows were reloaded as two files of another partition, whose column is dropped. `--follow` refused one of them and stored the other.
+
+**Cause.** Only the file with the deleted file's first record [shows the reload](delta-unstored-column-exempts-reload.md). The follower omitted that one, and repeated the ingest without it.
+
+**Fix.** The refusal compares the other new files with the deleted file, and names each that shares a record with it. The follower omits them all. It adds the file with the first record to each later commit
+of that table, so later files of the reload are refused too.
+
+**Cost.** Each such commit reads the refused file again, and takes two attempts. If the deleted file was vacuumed, every new file of the table is refused until the refused one is stored or has left the table, as with `--skip-stored`.
+
+**Open.** A file that is stored before the one with the first record appears is a partial reload.
+
+**Test.** `test_a_follower_stores_no_file_of_a_refused_reload` in `tests/test_ingest_delta_reloads.py`.
