@@ -8,6 +8,9 @@
 
 **Fix.** Once one file of the input has the path of a file of the batch, only those with such a path or start count. A part of a Delta Lake table counts for the batch's files in its partitions. A second tester (a model) found that a first version of this refused a repeated `--replace` and a corrected copy of the directory, and omitted tables (SP1, SP3, SP5). A replacement now also inherits the check (SP8), without its empty and equal files (TF3).
 
-**Cost.** A mix of files at their own paths and corrected copies elsewhere is refused. So is a rewritten partition whose commit has expired (TF5, an expected failure in `tests/test_open_table_finds.py`). If none is at its path, the numbers still decide.
+**Cost.** A mix of files at their own paths and corrected copies elsewhere is refused. If none is at its path, the numbers still decide.
 
-**Test.** `test_a_new_file_does_not_stand_for_a_deleted_file_of_the_batch` in `tests/test_ingest_replacement.py`.
+**Regression (TF5),** found by the ingest tester (a model). Only the log told which files a partition had, so a rewritten one was refused once its commit had expired. A batch's entry now has a hash of its partitions,
+and all current files of exactly those partitions replace it.
+
+**Test.** `test_a_new_file_does_not_stand_for_a_deleted_file_of_the_batch` and `test_a_rewritten_partition_replaces_its_batch_after_the_commit_has_expired` in `tests/test_ingest_replacement.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `check_replaced_files` uses the input's first-record entry, and does not relate it to `replaced_id`.
 
-**State.** Open, no fix tried.
+**Fix.** The first record counts only if a later batch [may have continued](replaced-first-part-of-old-log-repeats-rows.md) the replaced one.
 
-**Test.** `test_another_batch_is_replaced_by_a_file_with_the_first_row_of_an_old_log` in `tests/test_open_registry_finds.py`, an expected failure.
+**Cost.** The refusal remains under a leader of 0.4.0, and for a batch that precedes one in which 0.4.0 stored the growth of several logs.
+
+**Test.** `test_only_a_batch_without_a_part_of_a_log_is_replaced` in `tests/test_upgrade_registry.py`.

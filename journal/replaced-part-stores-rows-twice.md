@@ -8,6 +8,6 @@
 
 **Fix.** The [listing of the index](undone-part-of-previous-release.md) shows whether the batch omitted records, or whether a live batch continued one of its files. A table's files are compared also with `--batch-id`.
 
-**Cost.** `--replace` reads the index. A file with only the corrected part is refused too, and needs an undo and an ingest. A growth that 0.4.0 stored does not name the batch that it continued, so it is noticed only by the file's first record (SP12). That misses a corrected first row and a log that has grown since, and refuses the replacement of another file with that first record (TF13, open).
+**Cost.** `--replace` reads the index. A file with only the corrected part is refused too, and needs an undo and an ingest. A growth that 0.4.0 stored does not name the batch that it continued, so it is [derived from the digests](replaced-first-part-of-old-log-repeats-rows.md) (SP12, TF13).
 
 **Test.** `test_one_part_of_a_log_is_not_replaced_from_another_path` and `test_a_table_does_not_replace_one_of_its_two_batches` in `tests/test_ingest_replacement.py`.

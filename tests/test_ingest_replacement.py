@@ -127,3 +127,39 @@ def test_the_replacement_of_a_batch_of_two_files_is_not_replaced_by_one(cluster,
     result = try_command(cluster, "ingest", spool.dataset, spool.write_file("a.csv", [1, 9]), "--replace", "second")
     assert "would remove all 2 files" in result.stderr
     assert spool.read_values() == [1, 3, 8]
+
+
+@pytest.mark.parametrize("first_options", [[], ["--timezone", "+03:00"]], ids=["no_zone", "zone"])
+@pytest.mark.parametrize("removal", ["undo", "replace", "late_replace"])
+def test_the_replacement_of_the_oldest_live_batch_corrects_the_time_zone(cluster, spool, removal, first_options):
+    def ingest_day(day, *options):
+        path = write_text(cluster, f"time,n\n2026-01-0{day} 12:00Z,1\n")
+        cluster.run_command("ingest", spool.dataset, path, "--batch-id", day, *options)
+        return cluster.run_json("dataset", "describe", spool.dataset)["timezone"]
+
+    ingest_day(1)
+    if removal == "undo":
+        undo_batch(spool, 1)
+    if removal == "late_replace":
+        ingest_day(7)
+    ingest_day(2, *first_options, *["--replace", 1] * (removal != "undo"))
+    ingest_day(3)
+    assert ingest_day(4, "--replace", 2, "--timezone", "+01:00") == "+01:00"
+    ingest_day(5)
+    assert ingest_day(6, "--replace", 3, "--timezone", "+09:00") == "+01:00"
+
+
+@pytest.mark.parametrize("case", ["whole_partition", "one_file", "other_partition", "larger_batch"])
+def test_a_rewritten_partition_replaces_its_batch_after_the_commit_has_expired(cluster, case):
+    table = DeltaTable(cluster)
+    table.write_commit({"site=1/a": [1], "site=1/b": [2]} | ({"site=3/f": [8]} if case == "larger_batch" else {}))
+    table.store_new("--batch-id", "first", "--drop", "site")
+    values = table.read_values()
+    table.write_commit({"site=2/c": [7], "site=2/g": [9]})
+    table.write_commit({"site=1/d": [2, 3], "site=1/e": [4, 1]}, ["site=1/a", "site=1/b"])
+    table.write_checkpoint()
+    table.expire_commits(3)
+    path = table.directory / {"one_file": "site=1/d", "other_partition": "site=2"}.get(case, "site=1")
+    result = try_command(cluster, "ingest", table.dataset, path, "--replace", "first")
+    assert ("the input lacks" in result.stderr) == (case != "whole_partition")
+    assert table.read_values() == ([1, 2, 3, 4] if case == "whole_partition" else values)

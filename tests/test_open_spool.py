@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 import test_ingest_checksum
 from support.cluster import wait_until
-from support.commands import try_command, write_text
+from support.commands import try_command
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_checksum import SEED, absorb_words
 from test_ingest_skip_stored import Spool
@@ -123,17 +123,3 @@ def test_a_replacement_that_precedes_a_drop_gets_its_receipt(start_cluster):
     result = cluster.finish_command(process, expected_status=None)
     with raise_as_bug():
         assert "nothing is stored" not in result.stdout
-
-
-@mark_open_bug("the catalog does not tell the ingest that set the zone from one that was read in it")
-def test_the_replacement_of_the_oldest_live_batch_corrects_the_time_zone(cluster, spool):
-    for day, options in enumerate(
-        [[], ["--timezone", "+03:00"], [], ["--replace", 2, "--timezone", "+01:00"]], start=1
-    ):
-        path = write_text(cluster, f"time,n\n2026-01-0{day} 12:00Z,1\n")
-        cluster.run_command("ingest", spool.dataset, path, "--batch-id", day, *options)
-        if day == 1:
-            cluster.run_command("dataset", "undo", spool.dataset, 1)
-    timezone = cluster.run_json("dataset", "describe", spool.dataset)["timezone"]
-    with raise_as_bug():
-        assert timezone == "+01:00"

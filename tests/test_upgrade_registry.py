@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from support.cluster import Cluster
+from support.commands import try_command, write_text
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_file_rules import needs_namespaces
 from test_ingest_retractions import read_net_values, retract_files
@@ -192,3 +193,34 @@ def test_the_first_part_of_a_log_is_not_replaced_from_another_path(cluster):
     spool = make_spool(cluster, "grown")
     spool.write_file("corrected.csv", [1, 9, 3])
     assert "was stored in parts" in spool.get_error("--replace", "0")
+
+
+@pytest.mark.parametrize("is_finalized", [False, True])
+def test_only_a_batch_without_a_part_of_a_log_is_replaced(cluster, is_finalized):
+    """In the dataset `grown`, batch 0 has the log's rows 1 and 2, and batch 1 has row 3."""
+
+    def try_replace(spool, batch_id, values):
+        path = write_text(cluster, "".join(f"{value}\n" for value in ["n", *values]))
+        return try_command(cluster, "ingest", spool.dataset, path, "--replace", batch_id).stderr
+
+    if is_finalized:
+        cluster.run_command("cluster", "finalize")
+    spool = make_spool(cluster, "grown")
+    cluster.run_command("ingest", "grown", write_text(cluster, "n\n7\n8\n"), "--batch-id", "other")
+    assert "only a part of a file" in try_replace(spool, "0", [9, 2, 3])
+    try_replace(spool, "other", [1, 7, 8])
+    assert spool.read_values() == [1, 1, 2, 3, 7, 8]
+
+    spool = make_spool(cluster, "whole_after_undo")  # Its parts are the batches 2 and 3.
+    store_file(spool, "log.csv", [1, 2, 3, 4])
+    assert "only a part of a file" in try_replace(spool, "2", [1, 9, 3])
+    assert spool.read_values() == [1, 2, 3, 4]
+
+    spool = make_spool(cluster, "two_logs")
+    for batch_id, values in {"a": [9, 2, 3], "b": [19, 12]}.items():
+        assert "only a part of a file" in try_replace(spool, batch_id, values)
+    try_replace(spool, "other", [7, 9])
+    assert spool.read_values() == [1, 2, 3, 7, 9, 11, 12]
+    cluster.run_command("dataset", "undo", spool.dataset, "growth")
+    try_replace(spool, "a", [5, 2, 3])
+    assert spool.read_values() == [2, 3, 5, 7, 9, 11]

@@ -23,7 +23,8 @@ struct ListFirstRecordsRequest {
 struct ListedDigest {
   uint64_t record_count = 0;
   uint64_t checksum = 0;
-  uint64_t ordinal = 0;  // Of the ingest; see IndexKey.
+  uint64_t ordinal = 0;    // Of the ingest; see IndexKey.
+  uint64_t path_hash = 0;  // Of a file's path, as its ingest named it.
   auto operator<=>(const ListedDigest&) const = default;
 };
 

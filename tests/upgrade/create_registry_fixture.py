@@ -60,6 +60,16 @@ def store_rotated_log(cluster, directory):
     ingest_mounted_directory(cluster, directory, "--skip-stored").check_returncode()
 
 
+def store_two_logs(cluster, directory):
+    """Batch `other` has a file that never grows. Batches `a` and `b` start a log each, and `growth` continues both."""
+    directory.mkdir()
+    batches = {"other": {"c": [7, 8]}, "a": {"a": [1, 2]}, "b": {"b": [11]}, "growth": {"a": [1, 2, 3], "b": [11, 12]}}
+    for batch_id, files in batches.items():
+        for name, values in files.items():
+            (directory / f"{name}.csv").write_text("".join(f"{value}\n" for value in ["n", *values]))
+        cluster.run_command("ingest", "two_logs", directory, "--batch-id", batch_id, "--skip-stored")
+
+
 def fill_cluster(cluster, input_directory):
     settings = [f"batch_retention_seconds={RETENTION_SECONDS}", "index_buffer_entry_count=4"]
     cluster.run_command("storage", "configure", *settings)
@@ -83,6 +93,7 @@ def fill_cluster(cluster, input_directory):
         cluster.run_command("ingest", "hexadecimal_duplicate", path, "--batch-id", batch_id)
     cluster.run_command("dataset", "undo", "hexadecimal_duplicate", batch_id)
     store_rotated_log(cluster, input_directory / "rotated")
+    store_two_logs(cluster, input_directory / "two_logs")
     for index in range(150):  # These cause a checkpoint, so that a later release does not replay the undos.
         cluster.run_command("ingest", "other", path, "--batch-id", index)
     cluster.run_command("dataset", "drop", "other")

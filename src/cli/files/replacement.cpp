@@ -10,8 +10,8 @@ namespace tercet {
 namespace {
 
 // Exists for an ingest of several files that --skip-stored selected. Its version has their number as `record_count`,
-// the first paths as `path`, the hash and file count of each table as `scattered_checksums`, and the tables'
-// `directory_hash` as `record_samples`.
+// the first paths as `path`, the hash and file count of each table as `scattered_checksums`, the tables'
+// `directory_hash` as `record_samples`, and hash_partitions as `checksum`.
 RegistryKey make_selection_key(const std::string& ingest_id) { return hash_key_text("selection " + ingest_id); }
 
 struct TableFiles {
@@ -34,6 +34,35 @@ std::multimap<uint64_t, TableFiles> count_table_files(std::span<const TrackedFil
                               table_inputs.size() == version.file_paths.size()});
   }
   return tables;
+}
+
+// Returns a hash of the directories and partition values of `files`, or 0 unless all belong to tables.
+uint64_t hash_partitions(std::span<const TrackedFile> files) {
+  std::set<std::string> partitions;
+  for (const TrackedFile& file : files) {
+    if (file.input.table_version == nullptr) return 0;
+    partitions.insert(file.make_sibling(Path(file.input.canonical_path).parent_path()).identity);
+  }
+  uint64_t hash = 0;
+  for (const std::string& partition : partitions) hash = hash_bytes(view_bytes(partition), hash);
+  return hash;
+}
+
+// Returns whether `files`, which belong to tables, are all current files of their directories.
+bool has_whole_partitions(std::span<const TrackedFile> files) {
+  std::set<std::string_view> input_paths;
+  std::map<std::string, const LoggedTableVersion*> directories;
+  for (const TrackedFile& file : files) {
+    input_paths.insert(file.input.canonical_path);
+    directories.emplace(Path(file.input.canonical_path).remove_filename(), file.input.table_version.get());
+  }
+  for (const auto& [directory, version] : directories) {
+    const std::set<std::string>& paths = version->file_paths;
+    for (auto path = paths.lower_bound(directory); path != paths.end() && path->starts_with(directory); ++path) {
+      if (!input_paths.contains(*path)) return false;
+    }
+  }
+  return true;
 }
 
 // Returns the number of `files` outside tables that stand for no file of the ingest. It is 0 if none has the path of
@@ -95,6 +124,8 @@ void check_selection_named(std::span<const TrackedFile> files, RegistryView& reg
   registry.fetch_entries({&key, 1});
   if (const RegistryMatch* selection = registry.find_entry(key)) {
     const FileVersion& version = selection->version.value();
+    // The log need not show which files these partitions had.
+    if (version.checksum != 0 && version.checksum == hash_partitions(files) && has_whole_partitions(files)) return;
     // A whole table replaces exactly its own files, whose number a compaction or an append has changed.
     std::multimap<uint64_t, TableFiles> tables = count_table_files(files);
     uint64_t stored_count = version.record_count;
@@ -137,6 +168,52 @@ bool has_partial_file(const ListedIngest& ingest, const IngestListing& listing) 
   });
 }
 
+enum class Continuation : uint8_t { kAbsent, kUnknown, kPresent };
+
+// A growth that release 0.4.0 stored does not name the version that it continued. Its omitted records have the digest
+// of that version, unless several files grew, or a column was added. The paths decide in those cases.
+Continuation find_unnamed_continuation(const ListedIngest& ingest, const IngestListing& listing) {
+  const std::set<std::string_view> named_ids(std::from_range,
+                                             listing.growths | std::views::transform(&ListedGrowth::ingest_id));
+  std::map<uint64_t, std::vector<const ListedDigest*>> files;  // By ordinal.
+  for (const ListedDigest& file : listing.files) {
+    if (file.ordinal >= ingest.digest.ordinal) files[file.ordinal].push_back(&file);
+  }
+  const auto get_content = [](const ListedDigest& file) { return std::pair(file.record_count, file.checksum); };
+  // The files of `ingest`, and of the undone ingests that continued one.
+  std::set<std::pair<uint64_t, uint64_t>> contents;
+  std::map<uint64_t, uint64_t> record_counts;  // Of those that are the latest at their path, by `path_hash`.
+  Continuation continuation = Continuation::kAbsent;
+  for (const auto& [ordinal, ingest_files] : files) {
+    const ListedIngest& later = listing.ingests.at(ordinal);
+    std::pair omitted(-later.digest.record_count, -later.digest.checksum);
+    for (const ListedDigest* file : ingest_files) omitted.first += file->record_count, omitted.second += file->checksum;
+    bool is_continuation = false;
+    if (listing.file_record_counts.at(ordinal) > later.digest.record_count && !named_ids.contains(later.id)) {
+      if (std::ranges::binary_search(listing.files, omitted, {}, get_content)) {
+        is_continuation = contents.contains(omitted);
+      } else {
+        continuation = Continuation::kUnknown;
+        is_continuation = std::ranges::any_of(ingest_files, [&](const ListedDigest* file) {
+          const auto earlier = record_counts.find(file->path_hash);
+          return earlier != record_counts.end() && earlier->second < file->record_count &&
+                 earlier->second <= omitted.first;
+        });
+      }
+    }
+    if (is_continuation && !later.is_undone) return Continuation::kPresent;
+    for (const ListedDigest* file : ingest_files) {
+      if (is_continuation || &later == &ingest) {
+        contents.insert(get_content(*file));
+        record_counts[file->path_hash] = file->record_count;
+      } else if (!later.is_undone) {
+        record_counts.erase(file->path_hash);
+      }
+    }
+  }
+  return continuation;
+}
+
 // Requires that no other ingest than the replaced one has stored rows of the `files` that belong to tables.
 void check_tables_replaced(std::span<const TrackedFile> files, RegistryView& registry, const std::string& replaced_id,
                            const InputOptions& options) {
@@ -165,7 +242,9 @@ RegistryEntry make_selection_entry(std::span<const TrackedFile> files, const std
     if (file.records.count > 0 || file.input.table_version != nullptr)
       contents.emplace(file.records.checksum, is_part ? file.input.path : "");
   }
-  FileVersion selection{.record_count = contents.size(), .path = paths.substr(0, kMaxRegistryPathBytes)};
+  FileVersion selection{.record_count = contents.size(),
+                        .checksum = hash_partitions(files),
+                        .path = paths.substr(0, kMaxRegistryPathBytes)};
   for (const auto& [table_hash, table] : count_table_files(files) | std::views::take(kMaxTableCount)) {
     selection.scattered_checksums.append_range(std::array{table_hash, table.count});
     selection.record_samples.push_back(table.directory_hash);
@@ -189,11 +268,13 @@ void check_replaced_files(std::span<const TrackedFile> files, RegistryView& regi
   // The leader refuses a batch that is not live, unless this ingest repeats its replacement.
   if (replaced != nullptr && replaced->is_undone) return;
   check_selection_named(files, registry, dataset, replaced_id);
+  const Continuation continuation =
+      replaced == nullptr ? Continuation::kUnknown : find_unnamed_continuation(*replaced, *listing);
   for (const TrackedFile& file : files) {
     const RegistryMatch* previous = find_path_version(file, registry);
-    // A growth that release 0.4.0 stored does not name the version that it continued.
+    // The file may be a corrected copy of a log whose first part is in the replaced ingest.
     if (const RegistryMatch* similar = registry.find_entry(file.make_first_record_key());
-        previous == nullptr && similar != nullptr && !similar->is_undone &&
+        continuation != Continuation::kAbsent && previous == nullptr && similar != nullptr && !similar->is_undone &&
         has_overwritten_parts(similar->version.value()))
       previous = similar;
     if (previous == nullptr) continue;
@@ -204,7 +285,7 @@ void check_replaced_files(std::span<const TrackedFile> files, RegistryView& regi
                 file.input.path, describe_ingests(version));
   }
   if (replaced == nullptr) return;
-  check_input(!has_partial_file(*replaced, *listing),
+  check_input(continuation != Continuation::kPresent && !has_partial_file(*replaced, *listing),
               "batch \"{0}\" stored only a part of a file that has grown, and --replace removes only one batch, so "
               "nothing is stored; ingest that file's earlier version with --retract, and then the new one without "
               "--replace; `tercet dataset undo {1} {0}` removes only that batch",

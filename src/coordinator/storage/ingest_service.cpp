@@ -42,23 +42,31 @@ bool may_miss_repeat(const Dataset& dataset, const CommitUploadRequest& request)
          (!request.ingest.has_explicit_id && !ingests.empty() && ingests.back().sequence > column_sequence);
 }
 
-// Other ingests rely on the dataset's zone, so only its first ingest, or the replacement of that one or of the only one
-// in that zone, sets it.
-bool may_set_timezone(const Dataset& dataset, const CommitIngest& change) {
-  if (dataset.timezone == change.provenance.timezone || dataset.totals.record_count == 0) return true;
-  if (!change.undo) return false;
-  const IndexEntry& entry = change.undo->undone_ingest.value();
-  const IngestRecord& replaced = get_ingest(entry);
+// A *first ingest* is one into a dataset without other records, or the replacement of a first ingest. The leader writes
+// this key of the file registry for each one that does not create its dataset.
+RegistryKey make_first_ingest_key(const IngestRecord& ingest) {
+  return hash_key_text(format_text("first ingest {}", ingest.upload));
+}
+
+bool has_other_records(const Dataset& dataset, const CommitIngest& change) {
+  const uint64_t record_count = dataset.totals.record_count;
+  return record_count != 0 &&
+         (!change.undo || record_count != get_ingest(change.undo->undone_ingest.value()).record_count);
+}
+
+// Other ingests rely on the dataset's zone, so only a first ingest, or the replacement of the only one in that zone,
+// sets it.
+bool may_set_timezone(const Dataset& dataset, const CommitIngest& change, bool is_first_ingest) {
+  if (dataset.timezone == change.provenance.timezone || is_first_ingest) return true;
   // Each later ingest that was read in the zone has it as its earlier one.
-  return entry.first.ordinal == 0 || dataset.totals.record_count == replaced.record_count ||
-         (dataset.replaced_timezones.contains(replaced.sequence) &&
-          !std::ranges::contains(dataset.replaced_timezones | std::views::values, dataset.timezone));
+  return change.undo && dataset.replaced_timezones.contains(get_ingest(change.undo->undone_ingest.value()).sequence) &&
+         !std::ranges::contains(dataset.replaced_timezones | std::views::values, dataset.timezone);
 }
 
 // An ingest that was read in the dataset's zone sets it again, so that the undo of an earlier one does not remove it.
-std::string choose_timezone(const Dataset& dataset, const CommitIngest& change) {
+std::string choose_timezone(const Dataset& dataset, const CommitIngest& change, bool is_first_ingest) {
   if (change.provenance.timezone.empty()) return dataset.timezone;
-  return may_set_timezone(dataset, change) ? change.provenance.timezone : "";
+  return may_set_timezone(dataset, change, is_first_ingest) ? change.provenance.timezone : "";
 }
 
 void check_commit_memory(uint64_t memory_bytes, uint64_t file_count) {
@@ -277,6 +285,9 @@ IngestService::CommitState IngestService::check_commit(IngestLookup& lookup, con
     state = {.entry = lookup.find_ingest(request.ingest.ingest_id)};
     if (!replaced_id.empty()) state.replaced_entry = lookup.find_ingest(replaced_id);
     if (state.entry) return;
+    state.replaces_first_ingest =
+        state.replaced_entry && (state.replaced_entry->first.ordinal == 0 ||
+                                 lookup.find_registry_entry(make_first_ingest_key(get_ingest(*state.replaced_entry))));
     state.is_stale = lookup.is_guard_stale(request.conditions.guard);
     if (!refuses_duplicates) return;
     duplicate = lookup.find_repeated_file(request.provenance.files);
@@ -348,13 +359,18 @@ CommitIngest IngestService::describe_ingest(const CommitUploadRequest& request, 
   return change;
 }
 
-void IngestService::append_ingest(CommitIngest change, const CommitUploadRequest& request) {
+void IngestService::append_ingest(CommitIngest change, const CommitUploadRequest& request, bool replaces_first_ingest) {
   const CommitConditions& conditions = request.conditions;
   IngestRecord& ingest = change.ingest;
   ingest.commit_time = get_unix_milliseconds();
   for (const DatasetGroup& group : change.groups) ingest.record_count += group.info.record_count;
   const Dataset* dataset = catalog_.get_catalog().find_dataset(change.dataset);
-  if (dataset != nullptr) change.provenance.timezone = choose_timezone(*dataset, change);
+  if (dataset != nullptr) {
+    const bool is_first_ingest = replaces_first_ingest || !has_other_records(*dataset, change);
+    change.provenance.timezone = choose_timezone(*dataset, change, is_first_ingest);
+    if (auto& entries = change.provenance.registry_entries; is_first_ingest && entries)
+      entries->push_back({.key = make_first_ingest_key(ingest)});
+  }
   const Word watermark = get_ingest_watermark(dataset);
   const auto is_expired = [&](const DatasetGroup& group) { return group.info.time_bounds.maximum < watermark; };
   // An expired file must not fail every later ingest of its directory.
@@ -405,7 +421,7 @@ void IngestService::commit_with_rewrite(const OperationScope& scope, const Commi
   const GroupSet removed(replacement.removed.begin(), replacement.removed.end());
   std::erase_if(change.groups, [&](const DatasetGroup& group) { return removed.contains(group.info.id); });
   change.groups.append_range(replacement.added);
-  append_ingest(std::move(change), request);
+  append_ingest(std::move(change), request, state.replaces_first_ingest);
 }
 
 void IngestService::restore_ingest(const OperationScope& scope, const CommitUploadRequest& request) {

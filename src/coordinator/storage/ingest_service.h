@@ -38,6 +38,7 @@ class IngestService {
     std::optional<IndexEntry> entry;  // Of the ingest with the request's ID.
     bool is_stale = false;            // There is no such ingest, and the request's guard is stale.
     std::optional<IndexEntry> replaced_entry;
+    bool replaces_first_ingest = false;
 
     bool is_final() const { return entry || is_stale; }
   };
@@ -64,7 +65,7 @@ class IngestService {
   void check_upload_open(const CommitUploadRequest& request) const;
   bool are_groups_durable(const CommitUploadRequest& request);
   CommitIngest describe_ingest(const CommitUploadRequest& request, IngestProvenance provenance) const;
-  void append_ingest(CommitIngest change, const CommitUploadRequest& request);
+  void append_ingest(CommitIngest change, const CommitUploadRequest& request, bool replaces_first_ingest = false);
   // Returns the entry of the ingest with the request's ID, once its records are stored. A commit consumes the
   // provenance.
   CommitState try_commit(Lock& lock, IngestLookup& lookup, CommitUploadRequest& request);

@@ -5,8 +5,10 @@
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "base/hash.h"
 #include "base/memory_cap.h"
 #include "base/parallel.h"
+#include "catalog/digest_name.h"
 #include "coordinator/storage/ingest_rules.h"
 
 namespace tercet {
@@ -156,8 +158,10 @@ ListIngestsRequest::Response RegistryService::list_ingests(const ListIngestsRequ
       response.ingests.push_back(
           {{ingest->input_record_count, *ingest->keyed_checksum, key.ordinal}, ingest->id, ingest->is_undone});
     }
-    if (const auto* file = std::get_if<IngestedFile>(&value.content); file != nullptr && file->digest.keyed_checksum)
-      response.files.push_back({file->digest.record_count, *file->digest.keyed_checksum, key.ordinal});
+    if (const auto* file = std::get_if<IngestedFile>(&value.content); file != nullptr && file->digest.keyed_checksum) {
+      const uint64_t path_hash = hash_bytes(view_bytes(parse_digest_name(file->digest.name).path));
+      response.files.push_back({file->digest.record_count, *file->digest.keyed_checksum, key.ordinal, path_hash});
+    }
     const auto* registry_value = std::get_if<RegistryValue>(&value.content);
     if (registry_value == nullptr || !registry_value->version) return;
     const FileVersion& version = *registry_value->version;
