@@ -224,3 +224,17 @@ def test_only_a_batch_without_a_part_of_a_log_is_replaced(cluster, is_finalized)
     cluster.run_command("dataset", "undo", spool.dataset, "growth")
     try_replace(spool, "a", [5, 2, 3])
     assert spool.read_values() == [2, 3, 5, 7, 9, 11]
+
+
+def test_a_log_grows_after_the_retraction_of_other_rows(cluster):
+    spool = make_spool(cluster, "others_retracted")
+    spool.write_file("log.csv", [1, 2, 3, 4])
+    assert spool.run_ingest("--skip-stored")["record_count"] == 1
+
+
+@mark_open_bug("release 0.4.0 kept only the sum of a retraction's hashes")
+def test_a_retraction_among_other_rows_is_noticed(cluster):
+    status, output = try_store_file(make_spool(cluster, "retracted_among_others"), "log.csv", [1, 2, 3, 4])
+    assert status in (0, 2), output
+    with raise_as_bug():
+        assert status == 2

@@ -30,9 +30,16 @@ INEXACT_HISTORIES = {
     "undone_duplicate": ["store", "store", "undo"],
     "retracted_duplicate": ["store", "store", "retract"],
     "retracted_in_parts": ["store", "retract_first", "retract_end"],
+    "retracted_among_others": ["store", "retract_mixed"],
+    "others_retracted": ["store", "retract_others"],
     "extended": ["store", "extend"],
     "extended_and_retracted": ["store", "extend", "retract"],
 }
+PARTS = {"first": [1], "start": [1, 2], "end": [2, 3], "": [1, 2, 3], "mixed": [9, 1, 2, 3], "others": [9, 6, 7, 8]}
+
+
+def write_values(path, values):
+    path.write_text("".join(f"{value}\n" for value in ["n", *values]))
 
 
 def get_archive_path(version):
@@ -66,7 +73,7 @@ def store_two_logs(cluster, directory):
     batches = {"other": {"c": [7, 8]}, "a": {"a": [1, 2]}, "b": {"b": [11]}, "growth": {"a": [1, 2, 3], "b": [11, 12]}}
     for batch_id, files in batches.items():
         for name, values in files.items():
-            (directory / f"{name}.csv").write_text("".join(f"{value}\n" for value in ["n", *values]))
+            write_values(directory / f"{name}.csv", values)
         cluster.run_command("ingest", "two_logs", directory, "--batch-id", batch_id, "--skip-stored")
 
 
@@ -77,7 +84,7 @@ def fill_cluster(cluster, input_directory):
         path = input_directory / f"{dataset}.csv"
         for index, step in enumerate(steps):
             action, _, part = step.partition("_")
-            path.write_text({"first": "n\n1\n", "start": "n\n1\n2\n", "end": "n\n2\n3\n", "": "n\n1\n2\n3\n"}[part])
+            write_values(path, PARTS[part])
             if action == "undo":
                 cluster.run_command("dataset", "undo", dataset, index - 1)
             elif action == "extend":
