@@ -9,4 +9,7 @@
   which 0.4.0 stored retractions. The [listing of the index](undone-part-of-previous-release.md) has them.
 - **Open:** a retraction of 0.4.0 that also has other rows, whose parts are separated by other retractions, or that is forgotten. The index has only a sum of hashes for the first, which
   does not tell its rows, and nothing for the last. The fix for added columns needs the file to have the retracted values in them.
-- **Tests:** `test_a_retraction_after_an_added_column_is_noticed`, and `test_a_retraction_in_two_files_is_noticed`.
+- **Failed attempt** for a retraction among other rows (c59f4a4a): any larger retraction of 0.4.0 refused the grown log. That passed its test, but also refused the ordinary growth of a log
+  after the retraction of unrelated rows (`test_a_log_grows_after_the_retraction_of_other_rows`), and was reverted. The two retractions have the same count and first record, and their sums of keyed hashes cannot be
+  split. Only the stored records tell them apart, which an `ingest` token may not read, and which a deletion or an expiry removes.
+- **Tests:** the expected failure `test_a_retraction_among_other_rows_is_noticed`, `test_a_retraction_after_an_added_column_is_noticed`, and `test_a_retraction_in_two_files_is_noticed`.

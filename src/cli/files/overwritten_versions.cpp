@@ -117,8 +117,6 @@ bool may_hide_removal(const TrackedFile& file, const FileVersion& version, std::
   if (listing == nullptr || (listing->retractions.empty() &&
                              std::ranges::none_of(listing->ingests | std::views::values, &ListedIngest::is_undone)))
     return false;
-  const auto is_larger = [&](const ListedDigest& retraction) { return retraction.record_count > version.record_count; };
-  if (may_be_of_previous_release(version) && std::ranges::any_of(listing->retractions, is_larger)) return true;
   return has_removed_range(list_prefix_events(file, version.record_count, *listing, options), *listing);
 }
 

@@ -226,14 +226,6 @@ void find_reloaded_files(std::span<const TrackedFile> files, RegistryView& regis
                          std::set<const TrackedFile*>& matching_files) {
   const auto get_address = [](const TrackedFile& file) { return &file; };
   for (const auto& [directory, new_files] : group_new_files(files | std::views::transform(get_address), registry)) {
-    const TrackedFile& first_file = *new_files.front();
-    SourceComparison comparison(matching_files, options);
-    for (const FileVersion& source :
-         fetch_versions_starting_with(registry.fetch_first_records(), first_file, registry)) {
-      if (source.path.starts_with(directory + '/') && !first_file.input.table_version->file_paths.contains(source.path))
-        comparison.add_source(new_files, source, registry);
-    }
-    comparison.compare_pending_parts();
     const std::vector<uint64_t> records = sort_first_records(list_reloaded_sources(new_files, registry, options));
     for (const TrackedFile* file : new_files) {
       if (!find_checksums(*file, records, options).empty()) matching_files.insert(file);
