@@ -285,11 +285,24 @@ def test_no_carriage_return_of_a_line_ending_is_stored(separator, line_end):
         ("\r\nStartDevice EndDevice\r\n----------- ---------\r\nsw1         sw2\r\n\r\n", ["sw1,sw2"]),
         ("src_device,dst_device\n------------,------------\nsw1,sw2\n", ["sw1,sw2"]),
         ("region,bytes\n------,-----\nnord,5\nsud,6\n", ["nord,5", "sud,6"]),
+        ("src_device dst_device\n========== ==========\nsw1        sw2\n", ["sw1,sw2"]),
     ],
 )
 def test_the_underline_of_a_header_is_no_record(text, expected_rows):
     assert read_rows(text * 2, "--header") == expected_rows * 2
     assert preview_input(text, "--header")["skipped_rows"]["underline"] == 1
+
+
+def test_the_underline_of_a_markdown_table_is_no_link():
+    text = "| src_device | dst_device |\n|:---|---|\n| sw1 | sw2 |\n"
+    assert preview_input(text)["record_count"] == 1
+
+
+@pytest.mark.parametrize("padding_size", range(0, 45, 15))
+def test_the_underline_of_a_wider_repeated_header_is_no_record(padding_size):
+    text = "host site\n---- ----\nweb  paris\n" + "\n" * padding_size
+    text += "host     site\n----     ----\ndatabase lyon\n" * 60_000
+    assert preview_input(text, "--header")["record_count"] == 60_001
 
 
 def test_dashes_that_underline_no_header_are_values():

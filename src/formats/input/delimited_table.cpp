@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <ranges>
 
 #include "base/text_encoding.h"
@@ -57,8 +58,10 @@ class DelimitedTable final : public TextTable {
           rows, [this](std::string_view line) { return classify_line(line) == LineKind::kRecord; });
     };
     const size_t end = find_row_end(text);
-    if (!has_header_line || !trim_spaces(text.substr(0, end)).ends_with(header_line_)) return end;
-    // A repeated header stays with its underline.
+    if (!has_header_line || end == 0) return end;
+    // A row that may be a repeated header stays with its underline.
+    const std::string_view rows = text.substr(0, end - 1), last_line = rows.substr(rows.rfind(line_end_) + 1);
+    if (trim_spaces(last_line) != header_line_ && !boost::icontains(last_line, field_names.front())) return end;
     const size_t previous_end = find_row_end(text.substr(0, end - 1));
     return previous_end > 0 ? previous_end : end;
   }
@@ -182,9 +185,7 @@ class DelimitedTable final : public TextTable {
         if (is_record(row, fields, context)) {
           for (const size_t index : selected_indexes) batch.texts[index][batch.row_count] = fields[index];
           batch.line_numbers[batch.row_count++] = line_number;
-        } else if (const size_t size =
-                       has_header_line && trim_spaces(row) == header_line_ ? measure_underline(text) : 0;
-                   size > 0) {
+        } else if (const size_t size = is_repeated_header(row, fields) ? measure_underline(text) : 0; size > 0) {
           text.remove_prefix(size);
           context.count_skipped_row("underline");
           ++line_number;
@@ -213,15 +214,21 @@ class DelimitedTable final : public TextTable {
     return false;
   }
 
-  // PowerShell and sqlcmd write dashes below each name, at least as many as it has characters. Fewer than three also
-  // stand for a missing value.
+  bool is_repeated_header(std::string_view row, std::span<const std::string_view> fields) const {
+    return has_header_line && (trim_spaces(row) == header_line_ || (matches_field_count(fields) && is_header(fields)));
+  }
+
+  // PowerShell and sqlcmd write dashes below each name, at least as many as it has characters, and others write equals
+  // signs. Fewer than three also stand for a missing value. In Markdown, any number can have colons around it.
   bool is_underline(std::span<const std::string_view> fields) const {
     constexpr size_t kMinDashCount = 3;
+    const bool is_markdown = dialect_.separator == '|' && header_line_.starts_with('|');
     size_t max_dash_count = 0;
     for (const auto& [field, name] : std::views::zip(fields.first(stored_field_count), field_names)) {
       const std::string_view text = trim_spaces(field);
       const auto starts_character = [](uint8_t byte) { return byte >> 6 != 2; };
-      if (text.find_first_not_of('-') != text.npos || std::ssize(text) < std::ranges::count_if(name, starts_character))
+      if (text.find_first_not_of(is_markdown ? "-:" : "-=") != text.npos ||
+          (!is_markdown && std::ssize(text) < std::ranges::count_if(name, starts_character)))
         return false;
       max_dash_count = std::max(max_dash_count, text.size());
     }
@@ -246,7 +253,7 @@ class DelimitedTable final : public TextTable {
       context.count_skipped_row("blank");
       return false;
     }
-    if (has_header_line && (trim_spaces(row) == header_line_ || (has_field_count && is_header(fields)))) {
+    if (is_repeated_header(row, fields)) {
       context.count_skipped_row("repeated header");
       return false;
     }
