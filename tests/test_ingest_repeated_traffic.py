@@ -10,6 +10,7 @@ import pytest
 from support.cluster import wait_until
 from support.commands import sum_column, try_command, write_text
 from support.dry_run import read_error
+from support.storage import list_segment_files, read_if_present
 from test_ingest_misreads import format_lines
 from test_ingest_readings import list_byte_counts, make_google_entry
 
@@ -172,6 +173,22 @@ def test_the_samples_of_ten_datasets_leave_a_small_leaders_catalog(start_cluster
         )
     result = try_ingest(cluster, "sensor_0", format_lines(rows[1000] | RUNNING_FIELDS))
     assert result.returncode == 2 and "an earlier ingest" in result.stderr
+
+
+def test_an_index_file_of_samples_has_at_most_4_mib(start_cluster):
+    cluster, sizes = start_cluster(1), {}
+    for indexes in (range(128 * 250), range(128 * 250, 128 * 500)):
+        rows = (ZEEK_ROW | {"uid": f"C{index}", "ts": START_SECONDS - 675 * index} for index in indexes)
+        ingest_text(cluster, "flows", format_lines(*rows))
+
+    def has_flushed_samples():
+        for path in list_segment_files(cluster, "worker-0"):
+            if (content := read_if_present(path) or b"").startswith(b"TCTIDX"):
+                sizes[path] = len(content)
+        return sum(sizes.values()) > 2 << 20
+
+    wait_until(has_flushed_samples, "the leader has flushed samples")
+    assert max(sizes.values()) <= 4 << 20
 
 
 def format_nfdump_rows(*rows):

@@ -29,6 +29,8 @@ constexpr uint64_t kBuffersPerShard = 6;
 constexpr uint64_t kShardsPerBuffer = 128;
 constexpr uint64_t kFlushBytesPerEntry = kKiB;  // Of one shard, decoded, merged and encoded.
 constexpr uint64_t kMaxBufferedLargeEntryBytes = 32 * kKiB;
+// No page may overflow, and each holds only a few large entries. Their file is up to this many times their size.
+constexpr uint64_t kLargeEntryExpansion = 8;
 // The file registry adds shards for ever, so the buffer stops growing at this many.
 constexpr size_t kMaxBufferedShardCount = 2048;
 // Of the ingests that stored one file again and again, a shard keeps the latest. A hash with this many entries
@@ -234,7 +236,8 @@ void IngestIndex::flush_shard(Lock& lock, const std::string& name) {
   });
   const std::ranges::subrange buffered(buffer.lower_bound({.hash = first_hash}),
                                        buffer.upper_bound({last_hash, UINT64_MAX}));
-  entry_count += (sum_large_entry_bytes(stored) + sum_large_entry_bytes(buffered)) / kFlushBytesPerEntry;
+  entry_count +=
+      kLargeEntryExpansion * (sum_large_entry_bytes(stored) + sum_large_entry_bytes(buffered)) / kFlushBytesPerEntry;
   const std::set<uint64_t> saturated_hashes = list_saturated_hashes(stored, forgotten_count);
   IngestLookup lookup(*this, lock, name);
   const Uint128 hash_count = Uint128{last_hash - first_hash} + 1;
