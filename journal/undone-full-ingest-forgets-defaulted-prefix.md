@@ -8,6 +8,8 @@
 
 **Fix.** The entry keeps the prefix and the ID of the ingest in full, and applies again after its undo.
 
+The clients tester (a model) found that its retraction had the same effect. The entry now also applies if the last event of those records is a retraction.
+
 **Cost.** None.
 
-**Test.** `test_a_defaulted_prefix_outlasts_an_undone_ingest_in_full` in `tests/test_ingest_retractions.py`.
+**Test.** `test_a_defaulted_prefix_outlasts_an_undone_ingest_in_full` and `test_a_defaulted_prefix_outlasts_a_retracted_ingest_in_full` in `tests/test_ingest_retractions.py`.

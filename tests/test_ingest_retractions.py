@@ -208,6 +208,17 @@ def test_a_log_that_grew_across_an_added_column_is_retracted_after_it_was_stored
     assert read_net_values(spool) == []
 
 
+def test_a_defaulted_prefix_outlasts_a_retracted_ingest_in_full(cluster):
+    spool, text = Spool(cluster), "n,rack\n1,7\n2,7\n"
+    ingest_text(spool, "log.csv", "n,rack\n1,7\n", "--drop", "rack")
+    add_column(spool, "rack", "i32", 0)
+    ingest_text(spool, "log.csv", text, "--skip-stored")
+    ingest_text(spool, "log.csv", text, "--batch-id", "whole")
+    ingest_text(spool, "_copy.csv", text, "--retract")
+    ingest_text(spool, "log.csv", text + "3,7\n", "--skip-stored")
+    assert "retract the first 1 rows" in spool.get_error("--retract")
+
+
 def test_a_defaulted_prefix_outlasts_an_undone_ingest_in_full(cluster):
     spool, text = Spool(cluster), "n,rack\n1,7\n2,7\n"
     ingest_text(spool, "log.csv", "n,rack\n1,7\n", "--drop", "rack")

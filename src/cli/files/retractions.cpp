@@ -67,17 +67,21 @@ std::vector<RegistryKey> list_sample_page_keys(const FileVersion& retraction) {
 
 // Exists, in each schema, for a grown file with a TrackedFile::defaulted_prefix, which its version has as
 // `record_count` and `added_column_count`. With `is_appended`, its ingest has since stored the file in full, so it
-// applies only after the undo of that one.
+// applies only after the undo or retraction of that one.
 RegistryKey make_defaulted_prefix_key(RecordDigest digest) {
   return hash_key_text(format_text("defaulted prefix {} {}", digest.count, digest.checksum));
 }
 
-const FileVersion* fetch_defaulted_prefix(RecordDigest digest, RegistryView& registry) {
+// `digest` is that of `version` in any schema.
+const FileVersion* fetch_defaulted_prefix(RecordDigest digest, const FileVersion& version, RegistryView& registry) {
   const RegistryKey key = make_defaulted_prefix_key(digest);
   registry.fetch_entries({&key, 1});
   const RegistryMatch* match = registry.find_entry(key);
-  return match != nullptr && match->version && match->version->is_appended == match->is_undone ? &*match->version
-                                                                                               : nullptr;
+  if (match == nullptr || !match->version) return nullptr;
+  if (match->version->is_appended == match->is_undone) return &*match->version;
+  if (match->is_undone) return nullptr;
+  fetch_retractions({&version, 1}, registry);
+  return is_retracted(version, registry) ? &*match->version : nullptr;
 }
 
 // Returns the --set options that give the default to the added columns after the first `added_column_count`.
@@ -410,7 +414,7 @@ void find_defaulted_prefix(TrackedFile& file, const FileVersion& version, Regist
                            const InputOptions& options) {
   if (file.earlier_records.empty()) return;
   const FileVersion* prefix = has_default_values(file, version, options)
-                                  ? fetch_defaulted_prefix({version.record_count, version.checksum}, registry)
+                                  ? fetch_defaulted_prefix({version.record_count, version.checksum}, version, registry)
                                   : &version;
   if (prefix != nullptr) file.defaulted_prefix = {prefix->record_count, prefix->added_column_count};
 }
@@ -419,7 +423,10 @@ void check_retractions_match_schema(std::span<const TrackedFile> files, Registry
   for (const TrackedFile& file : files) {
     if (file.earlier_records.empty() || file.records.negated_count == 0) continue;
     const FileRecords& original = file.earlier_records.front();
-    if (const FileVersion* prefix = fetch_defaulted_prefix({original.count, original.negated_checksum}, registry)) {
+    FileVersion cancelled = file.records.make_version();
+    cancelled.checksum = file.records.negated_checksum;
+    if (const FileVersion* prefix =
+            fetch_defaulted_prefix({original.count, original.negated_checksum}, cancelled, registry)) {
       throw_error(ErrorCode::kInvalidInput,
                   "{0} retracts a file whose first {1} records were stored before `dataset add-column`, and have the "
                   "default in an added column, so nothing is stored; retract the first {1} rows from one file with{2}, "
