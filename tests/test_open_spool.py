@@ -12,6 +12,7 @@ from support.cluster import wait_until
 from support.commands import try_command
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_checksum import SEED, absorb_words
+from test_ingest_retractions import retract_files
 from test_ingest_skip_stored import Spool
 
 upgraded_cluster = test_ingest_checksum.upgraded_cluster
@@ -123,3 +124,28 @@ def test_a_replacement_that_precedes_a_drop_gets_its_receipt(start_cluster):
     result = cluster.finish_command(process, expected_status=None)
     with raise_as_bug():
         assert "nothing is stored" not in result.stdout
+
+
+@mark_open_bug("a retraction with other rows is compared only with the length of the log's last version")
+def test_the_retraction_of_an_earlier_version_among_other_rows_is_noticed(spool):
+    spool.write_file("other.csv", [7])
+    for values in ([1, 2], [1, 2, 3, 4]):
+        spool.write_file("log.csv", values)
+        spool.store_new()
+    retract_files(spool, {"x": [1, 7, 2]})
+    spool.write_file("log.csv", [1, 2, 3, 4, 5])
+    is_stored = try_ingest(spool, "--skip-stored")
+    with raise_as_bug():
+        assert not is_stored
+
+
+@mark_open_bug("the key of a path has the partition values of the path that was named")
+def test_an_edit_is_noticed_through_a_link_to_a_partition_directory(spool):
+    directory, link = spool.directory / "site=a", spool.directory / "current"
+    directory.mkdir()
+    link.symlink_to(directory)
+    spool.write_file("site=a/log.csv", [1, 2, 3])
+    assert try_ingest(spool, "--skip-stored", path=link)
+    spool.write_file("site=a/log.csv", [0, 2, 3])
+    try_ingest(spool, "--skip-stored", path=directory)
+    check_values(spool, [1, 2, 3])
