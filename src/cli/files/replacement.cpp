@@ -14,6 +14,9 @@ namespace {
 // `directory_hash` as `record_samples`, and hash_partitions as `checksum`.
 RegistryKey make_selection_key(const std::string& ingest_id) { return hash_key_text("selection " + ingest_id); }
 
+// Its version has the ID of the ingest that replaced this one.
+RegistryKey make_replacement_key(const std::string& ingest_id) { return hash_key_text("replacement " + ingest_id); }
+
 struct TableFiles {
   uint64_t count = 0;
   uint32_t directory_hash = 0;
@@ -254,6 +257,23 @@ RegistryEntry make_selection_entry(std::span<const TrackedFile> files, const std
 
 bool has_selection_entry(const std::string& replaced_id, const RegistryView& registry) {
   return registry.find_entry(make_selection_key(replaced_id)) != nullptr;
+}
+
+RegistryEntry make_replacement_entry(const std::string& replaced_id, const std::string& ingest_id) {
+  // Without a count, the leader would list it as a retraction of release 0.4.0.
+  return {make_replacement_key(replaced_id), FileVersion{.record_count = 1, .ingest_id = ingest_id}};
+}
+
+bool has_live_replacement(std::string ingest_id, RegistryView& registry) {
+  for (std::set<std::string> visited_ids; visited_ids.insert(ingest_id).second;) {
+    const RegistryKey key = make_replacement_key(ingest_id);
+    registry.fetch_entries({&key, 1});
+    const RegistryMatch* match = registry.find_entry(key);
+    if (match == nullptr) return false;
+    if (!match->is_undone) return true;
+    ingest_id = match->version.value().ingest_id;
+  }
+  return false;
 }
 
 void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,
