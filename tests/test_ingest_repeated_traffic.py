@@ -176,7 +176,7 @@ def test_the_samples_of_ten_datasets_leave_a_small_leaders_catalog(start_cluster
 
 
 def test_an_index_file_of_samples_has_at_most_4_mib(start_cluster):
-    cluster, sizes = start_cluster(1), {}
+    cluster, sizes = start_cluster(2), {}
     for indexes in (range(128 * 250), range(128 * 250, 128 * 500)):
         rows = (ZEEK_ROW | {"uid": f"C{index}", "ts": START_SECONDS - 675 * index} for index in indexes)
         ingest_text(cluster, "flows", format_lines(*rows))

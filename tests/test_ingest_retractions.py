@@ -227,3 +227,13 @@ def test_a_defaulted_prefix_outlasts_an_undone_ingest_in_full(cluster):
     ingest_text(spool, "log.csv", text, "--batch-id", "whole")
     cluster.run_command("dataset", "undo", spool.dataset, "whole")
     assert "retract the first 1 rows" in spool.get_error("--retract")
+
+
+def test_a_log_grows_after_the_retraction_of_one_row_of_each_part(spool):
+    for values in ([1, 2], [1, 2, 3, 4]):
+        spool.write_file("log.csv", values)
+        spool.store_new()
+    retract_files(spool, {"x": [1, 4]})
+    spool.write_file("log.csv", [1, 2, 3, 4, 5])
+    spool.store_new()
+    assert read_net_values(spool) == [2, 3, 5]
