@@ -10,4 +10,4 @@
 
 **Cost.** Such a dataset has more and smaller shards.
 
-**Test.** `test_an_index_file_of_samples_has_at_most_4_mib` in `tests/test_ingest_repeated_traffic.py`.
+**Test.** `test_an_index_file_of_samples_stays_near_the_size_of_a_shard` in `tests/test_ingest_repeated_traffic.py`.

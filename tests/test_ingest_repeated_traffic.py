@@ -175,20 +175,20 @@ def test_the_samples_of_ten_datasets_leave_a_small_leaders_catalog(start_cluster
     assert result.returncode == 2 and "an earlier ingest" in result.stderr
 
 
-def test_an_index_file_of_samples_has_at_most_4_mib(start_cluster):
+def test_an_index_file_of_samples_stays_near_the_size_of_a_shard(start_cluster):
     cluster, sizes = start_cluster(2), {}
-    for indexes in (range(128 * 250), range(128 * 250, 128 * 500)):
-        rows = (ZEEK_ROW | {"uid": f"C{index}", "ts": START_SECONDS - 675 * index} for index in indexes)
-        ingest_text(cluster, "flows", format_lines(*rows))
+    cluster.run_command("storage", "configure", "index_buffer_entry_count=256")  # A shard may then take 1.5 MiB.
+    rows = (ZEEK_ROW | {"uid": f"C{index}", "ts": START_SECONDS - 675 * index} for index in range(128 * 250))
+    ingest_text(cluster, "flows", format_lines(*rows))
 
     def has_flushed_samples():
         for path in list_segment_files(cluster, "worker-0"):
             if (content := read_if_present(path) or b"").startswith(b"TCTIDX"):
                 sizes[path] = len(content)
-        return sum(sizes.values()) > 2 << 20
+        return sum(sizes.values()) > 250 * 4096
 
     wait_until(has_flushed_samples, "the leader has flushed samples")
-    assert max(sizes.values()) <= 4 << 20
+    assert max(sizes.values()) <= 2 << 20
 
 
 def format_nfdump_rows(*rows):

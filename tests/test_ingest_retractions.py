@@ -229,7 +229,8 @@ def test_a_defaulted_prefix_outlasts_an_undone_ingest_in_full(cluster):
     assert "retract the first 1 rows" in spool.get_error("--retract")
 
 
-def test_a_log_grows_after_the_retraction_of_one_row_of_each_part(spool):
+def test_a_log_grows_after_the_retraction_of_one_row_of_each_part(cluster):
+    spool = Spool(cluster)
     for values in ([1, 2], [1, 2, 3, 4]):
         spool.write_file("log.csv", values)
         spool.store_new()
