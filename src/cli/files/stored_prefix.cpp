@@ -84,9 +84,6 @@ bool may_be_retracted(const TrackedFile& file, std::span<const FileVersion* cons
   if (has_cancelling_retractions(file, *whole_versions.back(), UINT64_MAX, last_version, counts, index, registry,
                                  options))
     return true;
-  if (const FileVersion& first = *whole_versions.back();
-      has_cancelling_retractions(file, first, UINT64_MAX, first, counts, index, registry, options))
-    return true;
   int64_t stored_count = counts.get_min_count(1);
   for (const auto [earlier, later] : whole_versions | std::views::pairwise) {
     if (earlier->retraction_count < later->retraction_count &&

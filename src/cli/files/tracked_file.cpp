@@ -124,10 +124,6 @@ TrackedFile::TrackedFile(InputFile file, bool is_retraction)
       status(read_file_status(input.canonical_path)) {
   for (const auto& [name, value, is_logged, is_string] : input.partition_fields)
     identity += '\0' + name + (value ? '=' + *value : "");
-  if (!input.partition_fields.empty() || input.table_version != nullptr) return;
-  for (const Path& component : Path(input.canonical_path).parent_path()) {
-    if (component.native().contains('=')) identity += '\0' + component.native();
-  }
 }
 
 TrackedFile TrackedFile::make_sibling(const std::string& path) const {
