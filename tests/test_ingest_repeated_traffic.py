@@ -10,6 +10,7 @@ import pytest
 from support.cluster import wait_until
 from support.commands import sum_column, try_command, write_text
 from support.dry_run import read_error
+from support.storage import list_segment_files, read_if_present
 from test_ingest_misreads import format_lines
 from test_ingest_readings import list_byte_counts, make_google_entry
 
@@ -174,6 +175,22 @@ def test_the_samples_of_ten_datasets_leave_a_small_leaders_catalog(start_cluster
     assert result.returncode == 2 and "an earlier ingest" in result.stderr
 
 
+def test_an_index_file_of_samples_stays_near_the_size_of_a_shard(start_cluster):
+    cluster, sizes = start_cluster(2), {}
+    cluster.run_command("storage", "configure", "index_buffer_entry_count=256")  # A shard may then take 1.5 MiB.
+    rows = (ZEEK_ROW | {"uid": f"C{index}", "ts": START_SECONDS - 675 * index} for index in range(128 * 250))
+    ingest_text(cluster, "flows", format_lines(*rows))
+
+    def has_flushed_samples():
+        for path in list_segment_files(cluster, "worker-0"):
+            if (content := read_if_present(path) or b"").startswith(b"TCTIDX"):
+                sizes[path] = len(content)
+        return sum(sizes.values()) > 250 * 4096
+
+    wait_until(has_flushed_samples, "the leader has flushed samples")
+    assert max(sizes.values()) <= 2 << 20
+
+
 def format_nfdump_rows(*rows):
     """Each of `rows` has an exporter, a protocol, and the in and out counters."""
     lines = [f"2026-01-05 00:00:00,10.0.0.1,10.0.0.2,{row}\n" for row in rows]
@@ -195,3 +212,29 @@ def test_an_exporter_that_repeats_its_counters_needs_an_option():
 )
 def test_symmetric_traffic_needs_no_option(rows, expected_counts):
     assert list_byte_counts(format_nfdump_rows(*rows)) == expected_counts
+
+
+@pytest.mark.parametrize("first_count", [0, 1], ids=["one_ingest", "two_ingests"])
+@pytest.mark.parametrize(
+    ("entries", "expected_byte_count"),
+    [
+        ([("SRC", 1000, 1), ("DEST", 1000, 1), ("SRC", 5, 1), ("SRC", 5, -1)], None),
+        ([("SRC", 1000, 1), ("DEST", 1000, 1), ("SRC", 5, -1)], None),
+        ([("SRC", 1000, 1), ("DEST", 1000, 1), ("DEST", 5, 1), ("DEST", 5, -1)], None),
+        ([("SRC", 1000, 1), ("SRC", 1000, -1), ("DEST", 800, 1)], 800),
+        ([("SRC", 1000, 1), ("SRC", 5, 1), ("SRC", 5, -1)], 1000),
+    ],
+)
+def test_a_retracted_entry_does_not_hide_the_second_reporter(
+    cluster, dataset, entries, expected_byte_count, first_count
+):
+    rows = [make_google_entry(name, 1, size, is_wrapped=True) | {"sign": sign} for name, size, sign in entries]
+    if first_count > 0:
+        ingest_text(cluster, dataset, format_lines(*rows[:first_count]))
+    result = try_ingest(cluster, dataset, format_lines(*rows[first_count:]))
+    if expected_byte_count is None:
+        assert result.returncode == 2
+        assert "would be stored twice" in result.stderr
+    else:
+        assert result.returncode == 0, result.stderr
+        assert sum_column(cluster, dataset, "bytes") == expected_byte_count

@@ -9,9 +9,10 @@ import pyarrow.parquet as pq
 import pytest
 import test_ingest_checksum
 from support.cluster import wait_until
-from support.commands import try_command, write_text
+from support.commands import try_command
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_checksum import SEED, absorb_words
+from test_ingest_retractions import retract_files
 from test_ingest_skip_stored import Spool
 
 upgraded_cluster = test_ingest_checksum.upgraded_cluster
@@ -125,15 +126,26 @@ def test_a_replacement_that_precedes_a_drop_gets_its_receipt(start_cluster):
         assert "nothing is stored" not in result.stdout
 
 
-@mark_open_bug("the catalog does not tell the ingest that set the zone from one that was read in it")
-def test_the_replacement_of_the_oldest_live_batch_corrects_the_time_zone(cluster, spool):
-    for day, options in enumerate(
-        [[], ["--timezone", "+03:00"], [], ["--replace", 2, "--timezone", "+01:00"]], start=1
-    ):
-        path = write_text(cluster, f"time,n\n2026-01-0{day} 12:00Z,1\n")
-        cluster.run_command("ingest", spool.dataset, path, "--batch-id", day, *options)
-        if day == 1:
-            cluster.run_command("dataset", "undo", spool.dataset, 1)
-    timezone = cluster.run_json("dataset", "describe", spool.dataset)["timezone"]
+@mark_open_bug("a retraction with other rows is compared only with the length of the log's last version")
+def test_the_retraction_of_an_earlier_version_among_other_rows_is_noticed(spool):
+    spool.write_file("other.csv", [7])
+    for values in ([1, 2], [1, 2, 3, 4]):
+        spool.write_file("log.csv", values)
+        spool.store_new()
+    retract_files(spool, {"x": [1, 7, 2]})
+    spool.write_file("log.csv", [1, 2, 3, 4, 5])
+    is_stored = try_ingest(spool, "--skip-stored")
     with raise_as_bug():
-        assert timezone == "+01:00"
+        assert not is_stored
+
+
+@mark_open_bug("the key of a path has the partition values of the path that was named")
+def test_an_edit_is_noticed_through_a_link_to_a_partition_directory(spool):
+    directory, link = spool.directory / "site=a", spool.directory / "current"
+    directory.mkdir()
+    link.symlink_to(directory)
+    spool.write_file("site=a/log.csv", [1, 2, 3])
+    assert try_ingest(spool, "--skip-stored", path=link)
+    spool.write_file("site=a/log.csv", [0, 2, 3])
+    try_ingest(spool, "--skip-stored", path=directory)
+    check_values(spool, [1, 2, 3])

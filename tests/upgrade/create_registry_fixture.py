@@ -30,9 +30,16 @@ INEXACT_HISTORIES = {
     "undone_duplicate": ["store", "store", "undo"],
     "retracted_duplicate": ["store", "store", "retract"],
     "retracted_in_parts": ["store", "retract_first", "retract_end"],
+    "retracted_among_others": ["store", "retract_mixed"],
+    "others_retracted": ["store", "retract_others"],
     "extended": ["store", "extend"],
     "extended_and_retracted": ["store", "extend", "retract"],
 }
+PARTS = {"first": [1], "start": [1, 2], "end": [2, 3], "": [1, 2, 3], "mixed": [9, 1, 2, 3], "others": [9, 6, 7, 8]}
+
+
+def write_values(path, values):
+    path.write_text("".join(f"{value}\n" for value in ["n", *values]))
 
 
 def get_archive_path(version):
@@ -60,6 +67,16 @@ def store_rotated_log(cluster, directory):
     ingest_mounted_directory(cluster, directory, "--skip-stored").check_returncode()
 
 
+def store_two_logs(cluster, directory):
+    """Batch `other` has a file that never grows. Batches `a` and `b` start a log each, and `growth` continues both."""
+    directory.mkdir()
+    batches = {"other": {"c": [7, 8]}, "a": {"a": [1, 2]}, "b": {"b": [11]}, "growth": {"a": [1, 2, 3], "b": [11, 12]}}
+    for batch_id, files in batches.items():
+        for name, values in files.items():
+            write_values(directory / f"{name}.csv", values)
+        cluster.run_command("ingest", "two_logs", directory, "--batch-id", batch_id, "--skip-stored")
+
+
 def fill_cluster(cluster, input_directory):
     settings = [f"batch_retention_seconds={RETENTION_SECONDS}", "index_buffer_entry_count=4"]
     cluster.run_command("storage", "configure", *settings)
@@ -67,7 +84,7 @@ def fill_cluster(cluster, input_directory):
         path = input_directory / f"{dataset}.csv"
         for index, step in enumerate(steps):
             action, _, part = step.partition("_")
-            path.write_text({"first": "n\n1\n", "start": "n\n1\n2\n", "end": "n\n2\n3\n", "": "n\n1\n2\n3\n"}[part])
+            write_values(path, PARTS[part])
             if action == "undo":
                 cluster.run_command("dataset", "undo", dataset, index - 1)
             elif action == "extend":
@@ -83,6 +100,7 @@ def fill_cluster(cluster, input_directory):
         cluster.run_command("ingest", "hexadecimal_duplicate", path, "--batch-id", batch_id)
     cluster.run_command("dataset", "undo", "hexadecimal_duplicate", batch_id)
     store_rotated_log(cluster, input_directory / "rotated")
+    store_two_logs(cluster, input_directory / "two_logs")
     for index in range(150):  # These cause a checkpoint, so that a later release does not replay the undos.
         cluster.run_command("ingest", "other", path, "--batch-id", index)
     cluster.run_command("dataset", "drop", "other")
