@@ -19,7 +19,8 @@ pytestmark = pytest.mark.skipif(not has_network_namespaces(), reason="needs netw
 
 WORKER_COUNT = 4
 ROUND_BUDGET = 100
-FAULT_COUNT = 12
+MIN_FAULT_COUNT = 12
+MIN_MOVED_SHUFFLE_COUNT = 3  # At most one of them is the input of the tasks that succeed.
 MAX_PROTOCOL_SHARE = 0.1  # Of the traffic: headers, requests, probes and retransmissions.
 # Each job with the index of its full shuffle.
 JOBS = {
@@ -52,15 +53,15 @@ def read_moved_bytes(cluster):
     return document["nftables"][-1]["rule"]["expr"][-1]["counter"]["bytes"]
 
 
-def fail_tasks(cluster, round_gate):
-    """Start the round, and fail at least FAULT_COUNT tasks that have read their input."""
+def fail_tasks(cluster, round_gate, is_sufficient):
+    """Start the round, and fail the tasks that have read their input until `is_sufficient(fault_count)`."""
     path = cluster.set_failpoint("task.round.before_report", "error")
     round_gate.release_thread()
 
     def count_faults():
         return sum(read_log(cluster, f"worker-{index}").count(f"name={path.name}") for index in range(WORKER_COUNT))
 
-    wait_until(lambda: count_faults() >= FAULT_COUNT, "enough tasks have failed")
+    wait_until(lambda: is_sufficient(count_faults()), "enough tasks have failed")
     path.unlink()
 
 
@@ -69,8 +70,8 @@ def has_open_file(pid, path):
         return any(link.readlink() == path for link in Path(f"/proc/{pid}/fd").iterdir())
 
 
-def kill_workers(cluster, round_gate):
-    """Start the round, and FAULT_COUNT times restart a worker whose task has read its input."""
+def kill_workers(cluster, round_gate, is_sufficient):
+    """Start the round, and restart a worker whose task has read its input until `is_sufficient(fault_count)`."""
     barrier = FailpointBarrier(cluster, "task.round.before_report")
     round_gate.release_thread()
     barrier.wait_for_thread()
@@ -79,10 +80,12 @@ def kill_workers(cluster, round_gate):
         worker_ids = (f"worker-{index}" for index in range(WORKER_COUNT))
         return [name for name in worker_ids if has_open_file(cluster.get_pid(name), barrier.path)]
 
-    for _ in range(FAULT_COUNT):
+    fault_count = 0
+    while not is_sufficient(fault_count):
         worker_id = wait_until(list_blocked_workers, "a task is blocked")[0]
         cluster.kill_process(worker_id)
         cluster.start_process(worker_id)
+        fault_count += 1
     barrier.release_thread()
 
 
@@ -90,15 +93,21 @@ def kill_workers(cluster, round_gate):
 @pytest.mark.parametrize("kind", JOBS)
 def test_the_charged_rounds_cover_the_moved_bytes(cluster, kind, inject_faults):
     fields, stage_index = JOBS[kind]
-    gate = FailpointGate(cluster, "round.after_open")
     job = fields | {"name": "job", "dataset": "flows", "rounds": ROUND_BUDGET}
+    (control_report,) = cluster.run_batch([job], cluster.create_path())["jobs"]
+    min_moved_bytes = MIN_MOVED_SHUFFLE_COUNT * control_report["round_details"][stage_index]["bytes_sent"]
+    gate = FailpointGate(cluster, "round.after_open")
     manifest_path = cluster.write_json({"jobs": [job], "stall_timeout_seconds": 600})
     process = cluster.start_command("run", manifest_path, "--json", "--output", cluster.create_path())
     gate.wait_for_thread()
     for _ in range(stage_index):
         gate = hold_next_round(cluster, gate)
     initial_bytes = read_moved_bytes(cluster)
-    inject_faults(cluster, gate)
+
+    def is_sufficient(fault_count):
+        return fault_count >= MIN_FAULT_COUNT and read_moved_bytes(cluster) - initial_bytes >= min_moved_bytes
+
+    inject_faults(cluster, gate, is_sufficient)
     (report,) = cluster.finish_batch(process)["jobs"]
     moved_bytes = (1 - MAX_PROTOCOL_SHARE) * (read_moved_bytes(cluster) - initial_bytes)
 

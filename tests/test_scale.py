@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
-from support.cluster import get_comparable_results, read_process_state
+from support.cluster import get_comparable_results, read_process_state, wait_until
 from support.daily_log import DAY_MS, get_reuse_counts
 from support.data import generate_flows, generate_links, load_nightly_jobs
 
@@ -55,11 +55,13 @@ def run_with_kill_and_pause(cluster, jobs):
     directory = cluster.create_path()
     try:
         report = cluster.finish_batch(cluster.start_batch(jobs, directory))
+        assert not any(path.exists() for path in failpoints)
+        # A thread removes the failpoint's file before it signals its process, and a backup can overtake it.
+        wait_until(lambda: {"T", None} <= set(map(read_process_state, pids)), "a worker pauses, and another exits")
     finally:
         for pid in pids:
             if read_process_state(pid) == "T":
                 os.kill(pid, signal.SIGCONT)
-    assert not any(path.exists() for path in failpoints)
     cluster.oracle.check_batch(jobs, report, directory)
     shutil.rmtree(directory)
     cluster.run_command("cluster", "up")
