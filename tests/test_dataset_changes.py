@@ -1,12 +1,15 @@
 """`dataset delete` and `ingest --replace`."""
 
+import contextlib
 import signal
 import time
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
-from support.cluster import TERCET_PROGRAM
+from support.cluster import TERCET_PROGRAM, wait_until
+from support.data import build_table
 from support.failpoint_gate import FailpointGate
 from support.storage import (
     assert_dataset_equals,
@@ -197,3 +200,32 @@ def test_now_is_resolved_once_across_a_failover(start_cluster):
         process.send_signal(signal.SIGCONT)
         assert "Removed 10 records" in cluster.finish_command(process).stdout
         assert cluster.run_json("dataset", "describe", verb)["record_count"] == 1
+
+
+def test_deleted_records_leave_the_disks_with_the_batch_that_the_deletion_names(start_cluster):
+    cluster = start_cluster(2)
+    schema, random = {"user": "u32", "secret": "bytes(32)"}, np.random.default_rng(1)
+    # The two extremes keep the encoding from subtracting a minimum or dropping bits.
+    secrets = [b"\0" * 32, *(random.bytes(32) for _ in range(7)), b"\xff" * 32]
+    cluster.ingest_table("t", build_table(schema, {"user": range(9), "secret": secrets}), schema)
+
+    def is_stored(secret):
+        # A stored word has 8 bytes of a value, in either order.
+        for path in cluster.cluster_directory.glob("data/worker-*/**/*"):
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+                content = path.read_bytes()
+                if secret[8:16] in content or secret[8:16][::-1] in content:
+                    return True
+        return False
+
+    gate = FailpointGate(cluster, "round.before_open")
+    cluster.run_command("totals", "t", "--run-id", "holder", "--no-wait")
+    gate.wait_for_thread()
+    cluster.run_command("job", "cancel", "holder.0", expected_status=None)
+    gate.release_thread()
+    cluster.run_command("batch", "wait", "holder", expected_status=4)
+    assert "`tercet batch delete holder`" in cluster.run_command("dataset", "delete", "t", "--where", "user = 4").stderr
+    assert is_stored(secrets[4])
+    cluster.run_command("batch", "delete", "holder")
+    wait_until(lambda: not is_stored(secrets[4]), "no worker's file has the deleted record")
+    assert is_stored(secrets[5])

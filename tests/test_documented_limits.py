@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support.cluster import get_comparable_results, is_sanitized_build
 from support.data import generate_flows, generate_links, load_nightly_jobs
-from support.http_api import get_http_address, get_token
+from support.http_api import get_token
+from support.roles import get_address
 
 from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
 
@@ -53,7 +54,7 @@ JOB_LIMITS = {
 
 def send_raw_request(cluster, method, path, body=b"", headers=None):
     headers = {"Authorization": f"Bearer {get_token(cluster)}"} | (headers or {})
-    address = get_http_address(cluster, "coordinator-0")
+    address = get_address(cluster, "coordinator-0", "http_address")
     with contextlib.closing(http.client.HTTPConnection(address, timeout=cluster.timeout_seconds)) as connection:
         with contextlib.suppress(BrokenPipeError, ConnectionResetError):  # A refusal can precede the body.
             connection.request(method, path, body, headers)

@@ -3,11 +3,12 @@
 import numpy as np
 import pyarrow as pa
 from support.cluster import read_process_state, wait_until
-from support.commands import try_job
+from support.commands import read_log, try_job
+from support.daily_log import DailyLog
 from support.disks import limit_free_space, mount_small_disks
 from support.failpoint_gate import FailpointGate
 from support.links import ingest_links
-from support.open_bugs import mark_open_bug, raise_as_bug
+from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from test_retry_charges import run_until_round
 
 
@@ -64,3 +65,19 @@ def test_a_lost_task_is_charged_what_it_has_read_again(start_cluster):
     assert details["task_count"] == 1
     with raise_as_bug():
         assert details["retry_bytes"] > 1.05 * details["bytes_sent"], details
+
+
+@mark_open_bug("audits omit the jobs that export rows")
+def test_an_audit_finds_a_grouped_jobs_wrong_summary(start_cluster):
+    log = DailyLog(start_cluster(), "log")
+    cluster = log.cluster
+    log.ingest_days([0, 1], 1000)
+    job = {"name": "hosts", "kind": "totals", "dataset": log.dataset, "group_by": ["host"], "incremental": True}
+    failpoint_path = cluster.set_failpoint("summary.omit_chunk", "enable")
+    (correct_report,) = cluster.run_batch([job], cluster.create_path())["jobs"]
+    failpoint_path.unlink()
+    (report,) = cluster.run_batch([job], cluster.create_path())["jobs"]
+    assert report["result"]["record_count"] < correct_report["result"]["record_count"]
+    cluster.run_command("storage", "configure", "scrub_interval_seconds=1")
+    with raise_as_bug():
+        assert poll_until(lambda: "is_correct=false" in read_log(cluster, "coordinator-0"), 5)
