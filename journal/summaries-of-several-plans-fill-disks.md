@@ -16,7 +16,10 @@ Exempting a batch's first round from the limit then filled them on the second ni
 Without any exemption, the upper bound on a lone job's summaries kept it from ever having small ones (TS1, found by the last tester, a model). The bound now decides only once the measured
 summaries, the new ones or the dataset's, take half of the limit.
 
-**Cost.** On tight disks, an incremental round can wait for another plan's. Grouped jobs and percentiles count toward the limit, but do not obey it.
+That exemption let a lone job's two copies fill the disks beside its own shuffle, so the job aborted (TC1, found by a core tester, a model). It now also needs space for all copies of the
+upper bound and twice the round's shuffle. A refusal by each holder below 15% was rejected: a worker does not know its capacity on a shared disk, and the spills need more than that.
 
-**Tests.** `statistics_disk_space: a_large_batch_keeps_the_summaries_of_another_dataset` with `the_summaries_of_several_plans_fit_the_disks` and `repeated_incremental_batches_fill_no_disk`, and `a_lone_job_keeps_summaries_that_fit`.
+**Cost.** A lone job whose upper bound exceeds a quarter of the free space keeps no summaries, even if they would be small. On tight disks, an incremental round can wait for another plan's. Grouped jobs and percentiles count toward the limit, but do not obey it.
+
+**Tests.** `statistics_disk_space: a_large_batch_keeps_the_summaries_of_another_dataset` with `the_summaries_of_several_plans_fit_the_disks` and `repeated_incremental_batches_fill_no_disk`, `a_lone_job_keeps_summaries_that_fit` and `a_lone_job_keeps_no_summaries_that_its_shuffle_leaves_no_space_for`.
 `the_summaries_of_concurrent_batches_fit_the_disks` also passed before the fix, and guards the wait.

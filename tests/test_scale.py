@@ -95,6 +95,9 @@ def test_a_plain_night_and_three_incremental_ones_with_corrections(start_cluster
     print(f"reusing_counts={reusing_counts}")
     # The two faults can hit both holders of a day's summaries, so the number varies.
     assert reusing_counts[0] == 0 and sum(reusing_counts) > 0
+    cluster.wait_until_healthy()
+    report = cluster.run_checked_batch([job | {"incremental": True} for job in jobs])
+    assert sum(counts[0] > 0 for counts in get_reuse_counts(report).values()) > len(jobs) / 3
     cluster.check_peak_memory(CAP_BYTES)
 
 

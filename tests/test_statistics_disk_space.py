@@ -6,7 +6,7 @@ import pytest
 from support.cluster import wait_until
 from support.commands import read_log, try_job, try_jobs, write_text
 from support.daily_log import DailyLog
-from support.disks import get_mounted_directory, mount_small_disks
+from support.disks import get_mounted_directory, limit_free_space, mount_small_disks
 from support.failpoint_gate import FailpointGate
 from test_retry_charges import hold_next_round
 
@@ -155,6 +155,20 @@ def test_a_lone_job_keeps_summaries_that_fit(start_cluster, fields):
     job = fields | {"dataset": "t", "key": ["flow"], "incremental": True}
     assert try_job(cluster, job)["error"] is None
     assert try_job(cluster, job)["reuse"]["reused_record_count"] == RECORD_COUNT
+
+
+@pytest.mark.parametrize(
+    "fields", [{"kind": "distinct", "epsilon": 0.005}, {"kind": "heavy_hitters", "phi": 0.01, "rounds": 1}]
+)
+def test_a_lone_job_keeps_no_summaries_that_its_shuffle_leaves_no_space_for(start_cluster, fields):
+    cluster = start_cluster(3, memory="32MiB")
+    mount_small_disks(cluster, cluster.list_process_ids("worker"), "48m")
+    DailyLog(cluster, "t").ingest_days(range(8), RECORD_COUNT)  # One ingest, so that no merge changes the free space.
+    cluster.wait_until_healthy()
+    limit_free_space(cluster, 20 << 20)
+    job = fields | {"dataset": "t", "key": ["flow"], "incremental": True}
+    assert try_job(cluster, job)["error"] is None
+    assert not cluster.run_json("summary", "list")["summaries"]
 
 
 def test_repeated_incremental_batches_fill_no_disk(start_cluster):

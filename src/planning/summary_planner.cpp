@@ -31,7 +31,7 @@ std::vector<WorkerId> choose_holders(const std::map<WorkerId, SummaryHost>& host
   }
   std::vector<WorkerId> holders;
   std::set<std::string_view> domains;
-  while (!candidates.empty() && holders.size() < (hosts.size() < kMinThreeCopyWorkerCount ? 2 : 3)) {
+  while (!candidates.empty() && holders.size() < get_summary_copy_count(hosts.size())) {
     const auto best = std::ranges::min_element(candidates, {}, [&](WorkerId id) {
       return std::pair(domains.contains(hosts.at(id).failure_domain), mix_bits(seed + id));
     });
@@ -71,6 +71,8 @@ SummarySet describe_slice(const RecordExtent& slice, const std::map<Word, uint64
 }
 
 }  // namespace
+
+size_t get_summary_copy_count(size_t worker_count) { return worker_count < kMinThreeCopyWorkerCount ? 2 : 3; }
 
 void SummaryRound::restrict_scan(StageSpec& scan, std::span<const uint32_t> demand_indexes) const {
   scan.slicing = {std::vector<RecordExtent>(decision_.slices.size()), count_boundaries_};

@@ -27,6 +27,8 @@ struct SummaryDecision {
 // Returns how much of the leader's memory its index of summaries may take.
 uint64_t get_max_summary_index_bytes();
 
+size_t get_summary_copy_count(size_t worker_count);
+
 class SummaryRound {
  public:
   const SummarySeries& get_series(uint32_t demand_index) const { return decision_.series[demand_index]; }

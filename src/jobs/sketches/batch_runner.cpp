@@ -139,7 +139,7 @@ class BatchRunner {
       finish_oldest_round();
     if (summaries_) {
       round.space = acquire_round_space(round.expected_bytes, max_bytes);
-      if (summaries_->try_stop_keeping(estimate_summary_bytes(steps))) {
+      if (summaries_->try_stop_keeping(estimate_summary_bytes(steps), round.expected_bytes)) {
         round = {};
         return start_round(whole_steps, is_repetition);
       }

@@ -112,15 +112,20 @@ SummaryRound StepSummaries::plan_round(std::span<Step> steps) {
   return round;
 }
 
-bool StepSummaries::try_stop_keeping(double size) {
+bool StepSummaries::try_stop_keeping(double size, double shuffle_bytes) {
   if (!keeps_summaries_) return false;
-  const double max_bytes = kMaxWrittenDiskShare * get_shuffle_space_bytes(resources_.cluster);
+  const double space_bytes = get_shuffle_space_bytes(resources_.cluster);
+  const double max_bytes = kMaxWrittenDiskShare * space_bytes;
+  // The reducers' spills can take as much as the shuffle.
+  const double peak_bytes =
+      static_cast<double>(get_summary_copy_count(resources_.cluster.worker_count)) * size + 2 * shuffle_bytes;
   keeps_summaries_ = decode_message<bool>(reuse_.record_decision([&] {
     const auto written_bytes = static_cast<double>(reuse_.get_written_bytes());
     double kept_bytes = 0;
     for (const auto& set : reuse_.list_summary_sets()) kept_bytes += static_cast<double>(set->get_size());
-    // `size` is an upper bound, so it decides only once the measured summaries take half of the limit.
-    return encode_message(std::max(written_bytes, kept_bytes) <= max_bytes / 2 || written_bytes + size <= max_bytes);
+    // `size` is an upper bound, so it may exceed the limit while the measured summaries take under half of that.
+    const bool may_exceed_limit = std::max(written_bytes, kept_bytes) <= max_bytes / 2 && peak_bytes <= space_bytes;
+    return encode_message(may_exceed_limit || written_bytes + size <= max_bytes);
   }));
   return !keeps_summaries_;
 }

@@ -16,9 +16,9 @@ class StepSummaries {
 
   // Chooses the summaries and slices of `steps`, and sizes the steps for those. Step i is demand i of the result.
   SummaryRound plan_round(std::span<Step> steps);
-  // Returns true once, when `size` more bytes would take the new summaries of all plans past their share of the disks.
-  // No further round keeps any.
-  bool try_stop_keeping(double size);
+  // Returns true once, when `size` more bytes would take the new summaries of all plans past their share of the disks,
+  // or leave no space for the round's `shuffle_bytes`. No further round keeps any.
+  bool try_stop_keeping(double size, double shuffle_bytes);
   // `job_reports` are by partition. Returns the indexes of the steps that must be repeated.
   std::set<uint32_t> finish_round(const SummaryRound& round, std::span<const Step> steps,
                                   std::map<JobIndex, std::vector<Report>>& job_reports,
