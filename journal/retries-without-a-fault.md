@@ -1,6 +1,6 @@
 # Retries without a fault
 
-K42, recorded by a developer (a model) and reproduced by the scheduling and jobs testers (models).
+K42 and N52, recorded by a developer (a model) and reproduced by the scheduling and jobs testers (models).
 
 **Symptom.** Hundreds of workers on one loaded host retry tasks, and some attempts fail with "the response cannot be resumed".
 
@@ -32,3 +32,5 @@ notice within about two seconds.
 **Run queue.** The heartbeat timeout now also grows by 0.5 s per waiting thread per CPU of the leader's host. The hypothesis is that a heartbeat
 waits for a lock of a preempted task thread, which the mean delay does not show. In one run each on a heavily loaded host, the script counted
 one retry in its third batch before this change, and one in its fifth after it. Their causes were not logged, so no gain is proven.
+
+`retry_charges: many_workers_retry_nothing_without_a_fault` is strict, except in a run whose leader has logged lost attempts.

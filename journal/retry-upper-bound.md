@@ -44,7 +44,7 @@ A checkpoint takes 20 bytes per listed attempt, and delays the next requested on
 ## Not covered
 
 - Other rounds use no budget and have no checkpoints. A failover forgets their retries, unless the ledger has their result.
-- A lost task can have read more than its input, if one of its sources was replaced or read again after its last report.
+- A lost task can have read more than its input (N51), if one of its sources was replaced or read again after its last report.
   `open_jobs: a_lost_task_is_charged_what_it_has_read_again` is the expected failure. A strict bound would need a new permit, and so a commit, after each discarded source. That was not built.
 
 **Tests.** `RetryBoundTest`, and in `test_retry_charges.py`: `a_lost_task_is_charged_once_if_it_had_started`,

@@ -6,7 +6,7 @@ from support.cluster import read_process_state, wait_until
 from support.commands import read_log, try_job
 from support.daily_log import DailyLog
 from support.disks import limit_free_space, mount_small_disks
-from support.failpoint_gate import FailpointGate
+from support.failpoint_gate import FailpointBarrier, FailpointGate
 from support.links import ingest_links
 from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from test_retry_charges import run_until_round
@@ -81,3 +81,26 @@ def test_an_audit_finds_a_grouped_jobs_wrong_summary(start_cluster):
     cluster.run_command("storage", "configure", "scrub_interval_seconds=1")
     with raise_as_bug():
         assert poll_until(lambda: "is_correct=false" in read_log(cluster, "coordinator-0"), 5)
+
+
+@mark_open_bug("one task has all the bytes of a full shuffle with one key", is_strict=False)
+def test_one_crash_aborts_no_grouped_job_that_selects_one_key(start_cluster):
+    log = DailyLog(start_cluster(), "log")
+    cluster = log.cluster
+    log.ingest_days([0], 200_000)
+    job = {"name": "flows", "kind": "totals", "dataset": log.dataset, "group_by": ["host"], "distinct": ["flow"]}
+    job["where"] = f"flow = {log.get_records()['flow'][0]}"
+    # The key's task is on any worker.
+    for worker_id in 3 * cluster.list_process_ids("worker"):
+        cluster.wait_until_healthy()
+        process, round_gate = run_until_round(cluster, job, 1)
+        barrier = FailpointBarrier(cluster, "task.round.before_report")
+        round_gate.release_thread()
+        barrier.wait_for_thread()
+        cluster.kill_process(worker_id)
+        barrier.release_thread()
+        (report,) = cluster.finish_batch(process, expected_status=None)["jobs"]
+        with raise_as_bug():
+            assert report["state"] == "succeeded", report["error"]
+        cluster.start_process(worker_id)
+        cluster.run_command("batch", "delete", "held")
