@@ -21,5 +21,8 @@ upper bound and twice the round's shuffle. A refusal by each holder below 15% wa
 
 **Cost.** A lone job whose upper bound exceeds a quarter of the free space keeps no summaries, even if they would be small. On tight disks, an incremental round can wait for another plan's. Grouped jobs and percentiles count toward the limit, but do not obey it.
 
+**Not covered.** The limits compare totals. With two days on eight workers, a day's holders still filled enough to evict another dataset's summaries.
+There, an incremental `heavy_hitters` job with `rounds: 1`, whose shuffle needed 76% of the free space, also aborted twice on one worker's full disk, where the plain job succeeded. By the estimate it kept no summaries; the cause was not found.
+
 **Tests.** `statistics_disk_space: a_large_batch_keeps_the_summaries_of_another_dataset` with `the_summaries_of_several_plans_fit_the_disks` and `repeated_incremental_batches_fill_no_disk`, `a_lone_job_keeps_summaries_that_fit` and `a_lone_job_keeps_no_summaries_that_its_shuffle_leaves_no_space_for`.
 `the_summaries_of_concurrent_batches_fit_the_disks` also passed before the fix, and guards the wait.
