@@ -77,6 +77,17 @@ def test_a_totals_job_with_limit_per_survives_one_crash(start_cluster, fields):
     assert [row for row in read_rows(cluster, job, ["dst_port", "sum_bytes"]) if row[1] > 0] == expected_rows
 
 
+def test_a_small_net_sort_with_a_limit_survives_one_crash(start_cluster):
+    cluster = start_cluster(4)
+    table = pa.table({"key": np.random.default_rng(1).permutation(60_000)})
+    cluster.ingest_files("t", [cluster.write_table(table)])
+    cluster.ingest_files("t", [cluster.write_table(pa.table({"key": np.arange(30_000)}))], "--retract")
+    job = {"name": "first", "kind": "sort", "dataset": "t", "key": ["key"], "net": True, "limit": 10}
+    report = run_with_crash(cluster, job, stage_index=1)
+    assert [entry["name"] for entry in report["round_details"]] == ["candidates", "shuffle", "merge"]
+    assert [int(row["key"]) for row in report["result"]["rows"]] == list(range(30_000, 30_010))
+
+
 def test_moved_deciles_survive_one_crash(start_cluster):
     cluster = start_cluster(4)
     generator, job = np.random.default_rng(1), make_job("t", percentiles=list(range(10, 100, 10)), seed=0)

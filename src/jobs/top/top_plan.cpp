@@ -18,6 +18,8 @@ constexpr uint64_t kSpareCandidateCount = 1024;
 constexpr uint32_t kShuffleRoundCount = 2;
 constexpr double kPreferredTaskRowCount = 100'000;
 constexpr double kMaxTaskCount = 16'384;
+// Without a spare round, the loss of a shuffle's only task would abort the job.
+constexpr double kMinUnrepeatableTaskCount = 3;
 constexpr size_t kRowsPerPartition = 256;
 constexpr size_t kScanBufferDivisor = 8;  // Of the task memory.
 constexpr double kScanSecondsPerRecord = 5e-9;
@@ -54,7 +56,7 @@ class TopPlan {
     const bool may_shuffle =
         needs_all_rows || scan_.candidate_count < std::min(sufficient_count, dataset.record_count + 1);
     has_candidate_round_ = !may_shuffle || (!needs_all_rows && job.round_budget > kShuffleRoundCount);
-    if (may_shuffle) plan_shuffle();
+    if (may_shuffle) plan_shuffle(job.round_budget > kShuffleRoundCount + has_candidate_round_);
   }
 
   JobEstimate estimate_job(const JobSpec& job, const DatasetProfile& dataset) const {
@@ -153,11 +155,12 @@ class TopPlan {
                     static_cast<double>(scan_.candidate_count) * cluster_.worker_count * cluster_.thread_count);
   }
 
-  void plan_shuffle() {
+  void plan_shuffle(bool has_spare_round) {
     const size_t word_count = scan_.key_words.size() + 1;
-    const auto task_count =
-        static_cast<uint32_t>(std::min({std::ceil(record_count_ / kPreferredTaskRowCount), kMaxTaskCount,
-                                        static_cast<double>(cluster_.worker_count) * cluster_.thread_count}));
+    const double preferred_count =
+        std::max(std::ceil(record_count_ / kPreferredTaskRowCount), has_spare_round ? 1 : kMinUnrepeatableTaskCount);
+    const auto task_count = static_cast<uint32_t>(
+        std::min({preferred_count, kMaxTaskCount, static_cast<double>(cluster_.worker_count) * cluster_.thread_count}));
     const size_t buffer_bytes = cluster_.task_memory_bytes / kScanBufferDivisor;
     const size_t row_count =
         std::min(kMaxBlockRowCount + kRowsPerPartition * task_count,
