@@ -76,7 +76,7 @@ def test_replayed_requests_do_not_return_a_lost_lock(cluster, minio, monday, tue
             is_blocked.set()
         if is_blocked.is_set():
             is_released.wait(cluster.timeout_seconds)
-        elif request.method in ("PUT", "POST") and "/_export.lock" in request.path:
+        elif request.method in ("PUT", "POST") and "/_export." in request.path:
             lock_writes.append(request)
         return request.forward_to_server()
 

@@ -20,9 +20,9 @@ constexpr std::string_view kLockSuffix = " claims\n";
 
 Duration get_lock_timeout() { return evaluate_failpoint("export.expire_bucket_lock") ? 0s : 20s; }
 
-std::string get_private_prefix(const Path& directory) { return (directory / kExportLockName).native() + '.'; }
+std::string get_private_prefix(const Path& directory) { return directory / "_export."; }
 
-std::string get_claim_url(const Path& directory) { return get_private_prefix(directory) + "claim"; }
+std::string get_claim_url(const Path& directory) { return (directory / kExportLockName).native() + ".claim"; }
 
 std::string get_probe_url(const Path& directory, const std::string& lock_id) {
   return get_private_prefix(directory) + lock_id + ".probe";

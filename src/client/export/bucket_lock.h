@@ -4,7 +4,7 @@
 // is the client whose *claim* is open: an empty multipart upload, which the next holder aborts first. The server
 // chooses its ID, so no late request opens it again.
 //
-// The holder also has *private objects*, named `_export.lock.LOCK_ID.NAME`, which the next holder deletes. So a copy of
+// The holder also has *private objects*, named `_export.LOCK_ID.NAME`, which the next holder deletes. So a copy of
 // one fails once the lock is lost.
 #pragma once
 
