@@ -180,6 +180,12 @@ def shared_night(start_cluster, tmp_path, monkeypatch):
         yield night
 
 
+def list_export_paths(directory):
+    """Omit the lock and the empty staging area that a resumed exporter creates for a client's queued requests."""
+    paths = {str(path.relative_to(directory)) for path in directory.rglob("*")}
+    return {path for path in paths if not re.fullmatch(r"_export\.lock|_staging-\w+(/id(/\w+)?)?", path)}
+
+
 @pytest.mark.parametrize("step", ["removal_markers", "entry_removal", "manifest_removal"])
 @pytest.mark.parametrize("publication", ["exchange", "in_place", "repair"])
 def test_a_paused_removal_neither_blocks_nor_damages_a_later_publication(shared_night, step, publication):
@@ -206,12 +212,12 @@ def test_a_paused_removal_neither_blocks_nor_damages_a_later_publication(shared_
         cluster.run_command(*repair_command)
     else:
         run_later_night(night, command)
-    expected_paths = set(directory.rglob("*"))
+    expected_paths = list_export_paths(directory)
     cluster.resume_process(paused.id)
     gate.release_thread()
     witness.start_process()
     wait_for_confirmations(cluster)
-    assert set(directory.rglob("*")) == expected_paths
+    assert list_export_paths(directory) == expected_paths
     assert (directory / MANIFEST_NAME).exists()
     assert not list(directory.rglob("part-incomplete*"))
     night.check_exports(["sorted"], batch_id="night" if publication == "repair" else "later")
