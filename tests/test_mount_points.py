@@ -26,7 +26,9 @@ def unmount_at_gate(cluster, gate, name, subdirectory=""):
 
 @pytest.mark.parametrize("name", [".append_tag.tmp", ".catalog_position.tmp", "reserved_space", "batches", "summaries"])
 def test_a_running_worker_writes_nothing_below_a_mount_point(start_cluster, name):
-    cluster = start_cluster(3)
+    # Each summary has two holders. The other names block the commit records, so the ingest needs two more workers.
+    cluster = start_cluster(2 if name == "summaries" else 3)
+    cluster.ignore_host_stalls()
     ingest_rows(cluster, "t", TABLES[0])
     cluster.wait_until_healthy()
     gate = FailpointGate(cluster, f"disk.before_create.{name}@{cluster.get_pid('worker-0')}")
