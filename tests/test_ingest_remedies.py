@@ -3,6 +3,7 @@
 import pytest
 from support.commands import try_command, write_text
 from test_add_column import add_column, ingest_text, read_rows
+from test_ingest import ingest_stdin
 from test_ingest_delta_history import REFUSAL, DeltaTable
 from test_ingest_file_rules import ingest_file, store_file_and_add_its_field, store_version
 from test_ingest_retractions import retract_files
@@ -108,3 +109,11 @@ def test_one_of_two_equal_files_is_removed(spool):
     paths[0].unlink()
     spool.run_ingest()
     assert spool.read_values() == [1, 2]
+
+
+def test_repeated_records_of_a_pipe_are_stored_with_a_new_batch_id(cluster, spool):
+    results = [ingest_stdin(cluster, spool.dataset, b"n\n1\n2\n") for _ in range(2)]
+    assert [result.returncode for result in results] == [0, 2]
+    assert b"--batch-id" in results[1].stderr
+    assert ingest_stdin(cluster, spool.dataset, b"n\n1\n2\n", "--batch-id", "again").returncode == 0
+    assert spool.read_values() == [1, 1, 2, 2]
