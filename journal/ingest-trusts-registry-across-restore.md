@@ -10,6 +10,8 @@ exit status 0, and every later run skipped the file. Two runs that overlapped a 
 **Fix.** From feature version 7 on, a registry position has its position in the catalog's history. A guard is stale unless the catalog still shares that history, so the client compares its files again.
 Commits and `write-registry` use the same check.
 
+**Failed attempt.** The first version set the field at feature version 6 too, so every ingest failed until `cluster finalize`. A second tester (a model) found that.
+
 **Cost.** 41 bytes per request. An ingest that runs across `cluster recover` reads its files again.
 
 **Limit.** The position is that of the client's first lookup. By reading, a run that also overlaps the backup itself, made from live snapshots, can still see an entry that the restore removes.

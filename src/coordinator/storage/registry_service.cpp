@@ -65,7 +65,8 @@ ReadRegistryRequest::Response RegistryService::read_entries(const ReadRegistryRe
   Lock lock = catalog_.lock_for_serving();
   // The next leader can reuse the index of a change that is not durable.
   const HistoryPosition history = catalog_.get_log().get_durable_position();
-  ReadRegistryRequest::Response response{.position = {.change_index = history.index, .history = history}};
+  ReadRegistryRequest::Response response{.position = {.change_index = history.index}};
+  if (get_cluster_feature_version() >= 7) response.position.history = history;
   const Dataset* dataset = catalog_.get_catalog().find_dataset(request.dataset);
   if (dataset == nullptr) return response;
   response.position.created_sequence = dataset->created_sequence;
