@@ -114,6 +114,6 @@ def test_one_of_two_equal_files_is_removed(spool):
 def test_repeated_records_of_a_pipe_are_stored_with_a_new_batch_id(cluster, spool):
     results = [ingest_stdin(cluster, spool.dataset, b"n\n1\n2\n") for _ in range(2)]
     assert [result.returncode for result in results] == [0, 2]
-    assert b"--batch-id" in results[1].stderr
+    assert b"give the ingest a new batch ID" in results[1].stderr
     assert ingest_stdin(cluster, spool.dataset, b"n\n1\n2\n", "--batch-id", "again").returncode == 0
     assert spool.read_values() == [1, 1, 2, 2]
