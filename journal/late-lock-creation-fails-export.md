@@ -17,7 +17,7 @@ lock of a client of 0.4.0, which aborts no claim.
 **Limits.** A real competitor can take the lock in the up to 2 s before it is restored. A late creation makes the next export wait up to 20 s,
 and a waiting export takes three late versions of the lock for a running one. Before `cluster finalize`, a lock has no claim.
 
-**Cost.** Three more requests for each lock, and one more for each check or renewal. A killed client leaves an empty upload until the next export.
+**Cost.** Four more requests for each lock, and one more for each check or renewal. A killed client leaves a small upload until the next export.
 A lifecycle rule that aborts the claim fails the export. MinIO's default does so after 24 hours.
 
 **Test.** `test_replayed_requests_for_the_lock_fail_no_running_export` and `test_replayed_requests_do_not_return_a_lost_lock` in `tests/test_bucket_replays.py`.

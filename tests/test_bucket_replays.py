@@ -101,3 +101,26 @@ def test_an_export_yields_to_a_lock_of_release_0_4_0(cluster, minio, url, monday
     with use_proxy(cluster, minio, handle_request):
         assert "another export is writing" in cluster.run_command(*tuesday.command, expected_status=1).stderr
     check_listed_rows(monday)
+
+
+def test_a_lock_is_lost_although_the_server_describes_its_aborted_claim(cluster, minio, monday, tuesday):
+    """SeaweedFS 4.18 answers ListParts for an aborted upload with an empty list."""
+    is_blocked, is_released = threading.Event(), threading.Event()
+
+    def handle_request(request):
+        if "/_staging" in request.path:
+            is_blocked.set()
+        if is_blocked.is_set():
+            is_released.wait(cluster.timeout_seconds)
+        response = request.forward_to_server()
+        if request.method == "GET" and "uploadId=" in request.path and response[0] == 404:
+            return 200, {}, b"<ListPartsResult></ListPartsResult>"
+        return response
+
+    with use_proxy(cluster, minio, handle_request):
+        process = cluster.start_command(*tuesday.command)
+        assert is_blocked.wait(cluster.timeout_seconds)
+        monday.run_export()
+        is_released.set()
+        cluster.finish_command(process, expected_status=1)
+    check_listed_rows(monday)

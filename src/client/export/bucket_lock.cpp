@@ -42,8 +42,8 @@ bool try_write_lock(const std::string& url, const std::string& lock_id, const st
 bool is_holder(const Path& directory, const std::optional<ObjectContent>& lock, const std::string& lock_id,
                const std::string& claim_id) {
   if (claim_id.empty()) return is_owned_by(lock, lock_id);
-  return (!lock || lock->bytes.ends_with(kLockSuffix)) &&
-         get_object_client().is_upload_open({get_claim_url(directory), claim_id});
+  const ObjectUpload claim{get_claim_url(directory), claim_id, std::vector<std::string>(1)};
+  return (!lock || lock->bytes.ends_with(kLockSuffix)) && get_object_client().is_upload_open(claim);
 }
 
 }  // namespace
@@ -92,8 +92,11 @@ void BucketLock::check_conditional_writes() const {
 // Returns false, and aborts none, if the lock object has changed its owner.
 bool BucketLock::try_replace_claims() {
   ObjectClient& client = get_object_client();
-  if (get_cluster_feature_version() >= kLockClaimVersion)
-    claim_id_ = client.create_upload(get_claim_url(directory_)).upload_id;
+  if (get_cluster_feature_version() >= kLockClaimVersion) {
+    ObjectUpload claim = client.create_upload(get_claim_url(directory_));
+    claim_id_ = claim.upload_id;
+    client.upload_part(claim, view_bytes(lock_id_));  // Some servers describe an aborted upload as one without parts.
+  }
   std::vector<ObjectUpload> claims = client.list_uploads(get_claim_url(directory_));
   std::erase_if(claims, [&](const ObjectUpload& claim) { return claim.upload_id == claim_id_; });
   if (!claims.empty() && !is_owned_by(client.read_object(directory_ / kExportLockName), lock_id_)) return false;

@@ -1,7 +1,7 @@
 // The client's lock on an export's prefix: an object that conditional writes create, renew and take over.
 //
 // Late requests can delete that object and create an earlier one again, so it only makes competitors wait. The holder
-// is the client whose *claim* is open: an empty multipart upload, which the next holder aborts first. The server
+// is the client whose *claim* is open: a multipart upload of one part, which the next holder aborts first. The server
 // chooses its ID, so no late request opens it again.
 //
 // The holder also has *private objects*, named `_export.LOCK_ID.NAME`, which the next holder deletes. So a copy of
