@@ -6,6 +6,7 @@ import signal
 import time
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from support.cluster import Cluster, wait_until
 from support.commands import read_log, try_command
@@ -332,6 +333,20 @@ def test_archives_follow_the_recorders(start_cluster):
     cluster.run_command("cluster", "up")
     wait_until(lambda: not list_archives(cluster, "worker-[56]"), "the former recorders delete it")
     assert len(list_archives(cluster)) == 5
+
+
+def test_a_decommission_does_not_wait_for_archives_that_fit_no_disk(start_cluster):
+    disk_bytes = 48 << 20
+    cluster = start_on_small_disks(start_cluster, 3, disk_bytes)
+    generator = np.random.default_rng(1)
+    table = pa.table({name: generator.integers(1 << 62, size=5000) for name in "abcd"})
+    cluster.ingest_files("t", [cluster.write_table(table)])
+    cluster.wait_until_healthy()
+    limit_free_space(cluster, disk_bytes // 50 + (48 << 10))  # Above the reserve by less than the archive's size.
+    cluster.run_batch([{"name": name, "kind": "sort", "dataset": "t", "key": [name], "limit": 1000} for name in "abcd"])
+    kill_workers(cluster, ["worker-2"])
+    cluster.run_command("cluster", "decommission", "worker-2")
+    assert cluster.list_process_ids("worker") == ["worker-0", "worker-1"]
 
 
 def test_a_decommission_waits_for_the_archives(start_cluster):

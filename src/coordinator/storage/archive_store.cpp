@@ -101,6 +101,7 @@ std::vector<WorkerId> ArchiveStore::write_copies(std::span<const Peer> peers, ui
   std::list<Write> writes;
   for (const Peer& peer : peers) writes.push_back({peer});
   std::vector<WorkerId> holders;
+  std::vector<WorkerId> full_workers;
   std::set<uint32_t> domains;
   // Returns whether the write has ended.
   const auto advance_write = [&](Write& write) {
@@ -128,6 +129,7 @@ std::vector<WorkerId> ArchiveStore::write_copies(std::span<const Peer> peers, ui
       return false;
     } catch (const Error& error) {
       spdlog::debug("archive_not_written worker={} error={:?}", write.peer.id, std::string_view(error.what()));
+      if (error.get_code() == ErrorCode::kResourceExhausted) full_workers.push_back(write.peer.id);
       return true;
     }
   };
@@ -140,7 +142,11 @@ std::vector<WorkerId> ArchiveStore::write_copies(std::span<const Peer> peers, ui
   for (auto deadline = Clock::time_point::max(); Clock::now() < deadline;) {
     writes.remove_if(advance_write);
     Lock lock = catalog_.acquire_lock();
-    for (const WorkerId id : holders) stalled_workers_.erase(id);
+    for (const WorkerId id : holders) {
+      stalled_workers_.erase(id);
+      full_workers_.erase(id);
+    }
+    full_workers_.insert_range(full_workers);
     writes.remove_if(is_abandoned);
     if (writes.empty()) break;
     if (kind != ArchiveWrite::kRepair &&
@@ -247,7 +253,8 @@ bool ArchiveStore::are_copies_pending() {
     const StorageWorker& worker = replicas_.get_worker(recorder.id);
     const bool is_complete = std::ranges::contains(complete_recorders_, recorder);
     if (is_complete) complete_domains.insert(recorder.domain);
-    if (is_complete || (worker.can_record && worker.has_free_space())) usable_domains.insert(recorder.domain);
+    const bool can_write = worker.can_record && worker.has_free_space() && !full_workers_.contains(recorder.id);
+    if (is_complete || can_write) usable_domains.insert(recorder.domain);
   }
   return complete_domains.size() < std::min<size_t>(usable_domains.size(), kAcknowledgedCopyCount);
 }

@@ -87,6 +87,7 @@ class ArchiveStore {
   // Guarded by the catalog's lock.
   std::multiset<uint64_t> pending_hashes_;  // Of the archives that are being written.
   std::set<WorkerId> stalled_workers_;      // Their last writes have timed out.
+  std::set<WorkerId> full_workers_;         // Their last writes were refused for space.
   std::vector<Peer> complete_recorders_;    // The last repair left them with all archives.
   bool is_repair_due_ = true;
   uint64_t entry_count_ = 1;          // Of the entries of repairs. Those of earlier leaders count as one.
