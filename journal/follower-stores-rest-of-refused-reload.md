@@ -7,10 +7,10 @@
 **Cause.** Only the file with the deleted file's first record [shows the reload](delta-unstored-column-exempts-reload.md). The follower omitted that one, and repeated the ingest without it.
 
 **Fix.** The refusal compares the other new files with the deleted file, and names each that shares a record with it. The follower omits them all. It adds the file with the first record to each later commit
-of that table, so later files of the reload are refused too.
+of that table, so later files of the reload are refused too. A first version kept them refused until a restart, also after that file was stored (found by the ingest tester).
 
 **Cost.** Each such commit reads the refused file again, and takes two attempts. If the deleted file was vacuumed, every new file of the table is refused until the refused one is stored or has left the table, as with `--skip-stored`.
 
 **Open.** A file that is stored before the one with the first record appears is a partial reload.
 
-**Test.** `test_a_follower_stores_no_file_of_a_refused_reload` in `tests/test_ingest_delta_reloads.py`.
+**Test.** `test_a_follower_stores_no_file_of_a_refused_reload` and `test_a_follower_stores_the_withheld_files_once_the_refused_one_is_stored` in `tests/test_ingest_delta_reloads.py`.

@@ -9,5 +9,7 @@
 **Fix.** A Google row keeps its reporter and a hash of its time and counters, also if it is a retraction. It cancels only that entry, both within an ingest and in the sample of earlier ones.
 
 **Cost.** The sample has one entry for each connection and reporter. The retraction of exactly that entry removes the connection from the sample, although others may be live, so it then is one of the [unsampled ones](traffic-repeated-across-ingests.md).
+If the sampled entry was itself retracted within its ingest, or replaced, the retraction of the others leaves it, and the other reporter needs `--store-type` (found by the ingest tester; an expected failure in `tests/test_open_spool.py`).
+That refusal is less harmful than the doubled traffic, so the fix stays.
 
 **Test.** `test_a_retracted_entry_does_not_hide_the_second_reporter` in `tests/test_ingest_repeated_traffic.py`.

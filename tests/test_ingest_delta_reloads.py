@@ -12,7 +12,7 @@ from support.cluster import wait_until
 from support.commands import try_command, write_text
 from test_ingest_delta_history import MODES, REFUSAL, DeltaTable
 from test_ingest_file_rules import ingest_on_host, needs_namespaces
-from test_ingest_follow import stop_follower
+from test_ingest_follow import stop_follower, wait_for_metrics
 from test_ingest_table_formats import write_log_file, write_values
 
 
@@ -190,4 +190,19 @@ def test_a_follower_stores_no_file_of_a_refused_reload(cluster, is_vacuumed):
     wait_for_files(["bc", "d"], [9])
     table.write_commit({"e": [5], "f": [10]}, partitionValues={"load": "2"})
     wait_for_files(["bce", "df"], [9, 10])
+    stop_follower(table, follower)
+
+
+def test_a_follower_stores_the_withheld_files_once_the_refused_one_is_stored(cluster):
+    table = DeltaTable(cluster)
+    table.write_commit({"a": [1, 2]}, partitionValues={"day": "1"})
+    table.store_new("--drop", "day")
+    table.write_commit(removed=["a"])
+    (table.directory / "a").unlink()
+    table.write_commit({"b": [21, 1], "c": [31]}, partitionValues={"day": "2"})
+    follower = table.start_ingest("--follow", "--interval", 0.1)
+    wait_for_metrics(table, follower_bad_files=2)
+    cluster.run_command("ingest", table.dataset, table.directory / "b", "--batch-id", "remedy")
+    table.write_commit({"d": [41]}, partitionValues={"day": "3"})
+    wait_until(lambda: table.read_values() == [1, 1, 2, 21, 31, 41], "the files c and d are stored")
     stop_follower(table, follower)

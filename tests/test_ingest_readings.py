@@ -305,6 +305,16 @@ def test_the_underline_of_a_wider_repeated_header_is_no_record(padding_size):
     assert preview_input(text, "--header")["record_count"] == 60_001
 
 
+def test_an_underline_stays_with_a_header_whose_first_name_is_empty():
+    header = ",host,b\n,----,---\n"
+    text = header + "".join(f"x{index},h,c\n{header}" for index in range(120_000))
+    assert preview_input(text, "--header")["record_count"] == 120_000
+
+
+def test_a_short_run_of_equals_signs_is_a_value():
+    assert read_rows("op,x\n===,=\nlt,y\n", "--header") == ["===,=", "lt,y"]
+
+
 def test_dashes_that_underline_no_header_are_values():
     assert read_rows('host,site\n-,---\n"----","----"\nweb,paris\n') == ["-,---", "----,----", "web,paris"]
     assert read_rows("host,site\nweb,paris\n----,----\n") == ["web,paris", "----,----"]

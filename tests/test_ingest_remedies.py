@@ -69,7 +69,7 @@ def test_the_advised_undo_removes_one_part_of_a_log(cluster, spool):
 def test_a_log_grows_after_its_rows_were_replaced_from_another_path(cluster, spool):
     batch_id = store_version(spool, "log.csv", [1, 2])
     cluster.run_command("ingest", spool.dataset, write_text(cluster, "n\n9\n2\n"), "--replace", batch_id)
-    assert "to store only the later rows, delete those rows" in try_store_file(spool, "log.csv", [1, 2, 3])[1]
+    assert "as after a --replace, delete those rows" in try_store_file(spool, "log.csv", [1, 2, 3])[1]
     store_file(spool, "log.csv", [3])
     assert spool.read_values() == [2, 3, 9]
 

@@ -149,50 +149,14 @@ def test_the_replacement_of_the_oldest_live_batch_corrects_the_time_zone(cluster
     assert ingest_day(6, "--replace", 3, "--timezone", "+09:00") == "+01:00"
 
 
-@pytest.mark.parametrize("case", ["whole_partition", "one_file", "other_partition", "larger_batch"])
-def test_a_rewritten_partition_replaces_its_batch_after_the_commit_has_expired(cluster, case):
+def test_a_rewritten_partition_of_two_batches_replaces_neither_after_the_commit_has_expired(cluster):
     table = DeltaTable(cluster)
-    table.write_commit({"site=1/a": [1], "site=1/b": [2]} | ({"site=3/f": [8]} if case == "larger_batch" else {}))
+    table.write_commit({"site=1/a": [1], "site=1/b": [2]})
     table.store_new("--batch-id", "first", "--drop", "site")
-    values = table.read_values()
-    table.write_commit({"site=2/c": [7], "site=2/g": [9]})
-    table.write_commit({"site=1/d": [2, 3], "site=1/e": [4, 1]}, ["site=1/a", "site=1/b"])
+    table.write_commit({"site=1/c": [7, 8], "site=2/f": [9]})
+    table.store_new("--drop", "site")
+    table.write_commit({"site=1/d": [2, 1], "site=1/e": [8]}, ["site=1/a", "site=1/b", "site=1/c"])
     table.write_checkpoint()
     table.expire_commits(3)
-    path = table.directory / {"one_file": "site=1/d", "other_partition": "site=2"}.get(case, "site=1")
-    result = try_command(cluster, "ingest", table.dataset, path, "--replace", "first")
-    assert ("the input lacks" in result.stderr) == (case != "whole_partition")
-    assert table.read_values() == ([1, 2, 3, 4] if case == "whole_partition" else values)
-
-
-@pytest.mark.parametrize("later_change", ["none", "second_replacement", "undo", "replacement_by_log"])
-def test_a_log_that_grows_after_its_replacement_is_not_stored_twice(cluster, spool, later_change):
-    def replace_batch(replaced_id, batch_id, text):
-        path = write_text(cluster, text)
-        cluster.run_command("ingest", spool.dataset, path, "--batch-id", batch_id, "--replace", replaced_id)
-
-    store_file(spool, "log.csv", [1, 2, 3], "--batch-id", "first")
-    replace_batch("first", "second", "n\n9\n2\n3\n")
-    spool.write_file("log.csv", [1, 2, 3, 4])
-    if later_change == "second_replacement":
-        replace_batch("second", "third", "n\n8\n2\n3\n")
-    if later_change == "undo":
-        undo_batch(spool, "second")
-    if later_change in ("undo", "replacement_by_log"):
-        spool.run_ingest(*["--replace", "second"] * (later_change != "undo"))
-        assert spool.read_values() == [1, 2, 3, 4]
-    else:
-        for options in [[], ["--skip-stored"]]:
-            assert "were replaced since" in spool.get_error(*options)
-        store_file(spool, "log.csv", [4])
-        assert spool.read_values() == [2, 3, 4, 9 if later_change == "none" else 8]
-
-
-def test_a_log_is_stored_in_full_after_its_replacement_by_other_rows(cluster, spool):
-    store_file(spool, "log.csv", [1, 2], "--batch-id", "first")
-    cluster.run_command("ingest", spool.dataset, write_text(cluster, "n\n9\n"), "--replace", "first")
-    spool.write_file("log.csv", [1, 2, 3])
-    assert "ingest it alone with a new --batch-id" in spool.get_error()
-    spool.run_ingest("--batch-id", "whole")
-    store_file(spool, "log.csv", [1, 2, 3, 4])
-    assert spool.read_values() == [1, 2, 3, 4, 9]
+    try_command(cluster, "ingest", table.dataset, table.directory / "site=1", "--replace", "first")
+    assert table.read_values() == [1, 2, 7, 8, 9]

@@ -12,6 +12,8 @@ from support.cluster import wait_until
 from support.commands import try_command
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_checksum import SEED, absorb_words
+from test_ingest_misreads import format_lines
+from test_ingest_readings import make_google_entry
 from test_ingest_retractions import retract_files
 from test_ingest_skip_stored import Spool
 
@@ -149,3 +151,32 @@ def test_an_edit_is_noticed_through_a_link_to_a_partition_directory(spool):
     spool.write_file("site=a/log.csv", [0, 2, 3])
     try_ingest(spool, "--skip-stored", path=directory)
     check_values(spool, [1, 2, 3])
+
+
+@mark_open_bug("the registry does not tell a replacement from an undo")
+@pytest.mark.parametrize("has_undone_growth", [False, True])
+def test_a_log_that_grows_after_its_replacement_is_not_stored_twice(cluster, spool, has_undone_growth):
+    spool.write_file("log.csv", [1, 2])
+    spool.run_ingest("--batch-id", "first")
+    if has_undone_growth:
+        spool.write_file("log.csv", [1, 2, 3])
+        cluster.run_command("dataset", "undo", spool.dataset, spool.run_ingest("--skip-stored")["batch_id"])
+    assert try_ingest(spool, "--replace", "first", path=spool.write_file("_corrected.csv", [9, 2]))
+    spool.write_file("log.csv", [1, 2, 3, 4])
+    try_ingest(spool)
+    values = spool.read_values()
+    with raise_as_bug():
+        assert values.count(2) == 1
+
+
+@mark_open_bug("the sample keeps the first entry of a connection's reporter, even one that its ingest retracts")
+def test_a_google_connection_without_live_entries_accepts_the_other_reporter(spool):
+    def try_ingest_entries(name, entries):
+        rows = [make_google_entry(end, 1, size, is_wrapped=True) | {"sign": sign} for end, size, sign in entries]
+        (path := spool.directory / name).write_text(format_lines(*rows))
+        return try_ingest(spool, path=path)
+
+    assert try_ingest_entries("a.log", [("SRC", 100, 1), ("SRC", 100, -1), ("SRC", 90, 1)])
+    is_stored = try_ingest_entries("b.log", [("SRC", 90, -1), ("DEST", 91, 1)])
+    with raise_as_bug():
+        assert is_stored

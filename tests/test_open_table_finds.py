@@ -58,3 +58,17 @@ def test_appends_follow_the_deletion_of_a_vacuumed_file_without_statistics(table
     result = try_ingest(table, "--skip-stored")
     with raise_as_bug():
         assert result.returncode == 0
+
+
+@mark_open_bug("only the log tells which stored files a partition had")
+def test_a_rewritten_partition_replaces_its_batch_after_the_commit_has_expired(table):
+    table.write_commit({"site=1/a": [1], "site=1/b": [2]})
+    table.store_new("--batch-id", "first", "--drop", "site")
+    table.write_commit({"site=2/c": [7]})
+    table.write_commit({"site=1/d": [2, 3], "site=1/e": [4, 1]}, ["site=1/a", "site=1/b"])
+    table.write_checkpoint()
+    table.expire_commits(3)
+    result = try_command(table.cluster, "ingest", table.dataset, table.directory / "site=1", "--replace", "first")
+    with raise_as_bug():
+        assert "the input lacks" not in result.stderr
+    assert result.returncode == 0

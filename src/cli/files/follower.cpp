@@ -48,6 +48,7 @@ enum class FileState : uint8_t {
   kInvalid,
   kUnreadable,  // Unlike an invalid file, it is tried again without a change.
   kReloaded,    // It is refused for a stored first record, and tried again with each new file of its table.
+  kWithheld,    // It may belong to the reload of such a file, and is tried again once its table has none.
 };
 
 struct FollowedFile {
@@ -81,6 +82,7 @@ class Follower {
   void store_finished_files() {
     list_files();
     check_history();
+    release_withheld_files();
     std::vector<FollowedFile*> batch;
     uint64_t batch_bytes = 0;
     for (FollowedFile& file : files_ | std::views::values) {
@@ -157,6 +159,17 @@ class Follower {
     marker_ = marker;
   }
 
+  void release_withheld_files() {
+    std::set<std::string_view> directories;
+    for (const FollowedFile& file : files_ | std::views::values) {
+      if (file.state == FileState::kReloaded) directories.insert(file.input.table_directory);
+    }
+    for (FollowedFile& file : files_ | std::views::values) {
+      if (file.state == FileState::kWithheld && !directories.contains(file.input.table_directory))
+        file.state = FileState::kFinished;
+    }
+  }
+
   // Returns `files`, and the refused files of their tables that can show them to be reloaded too.
   std::vector<FollowedFile*> add_reloaded_files(std::vector<FollowedFile*> files) {
     std::set<std::string_view> directories;
@@ -182,7 +195,7 @@ class Follower {
           const auto entry = error.get_files().find(file->input.path);
           if (entry == error.get_files().end()) return false;
           if (file->state != FileState::kReloaded) report_bad_file(*file, make_moved_rows_error(entry->first));
-          if (entry->second) file->state = FileState::kReloaded;
+          file->state = entry->second ? FileState::kReloaded : FileState::kWithheld;
           return true;
         });
       } catch (const Error& error) {

@@ -154,8 +154,6 @@ class IngestAttempt {
     provenance.registry_entries =
         list_new_entries(selection_.files, registry, outcome_.batch_id,
                          request_.skips_stored_files || has_selection_entry(request_.replaced_id, registry));
-    if (!request_.replaced_id.empty())
-      provenance.registry_entries->push_back(make_replacement_entry(request_.replaced_id, outcome_.batch_id));
     if (has_device_names()) provenance.registry_entries->push_back({.key = make_device_names_key()});
     if (may_reuse_id) provenance.registry_entries->append_range(list_reuse_entries(outcome_.batch_id, registry));
     return provenance;

@@ -10,12 +10,9 @@ namespace tercet {
 namespace {
 
 // Exists for an ingest of several files that --skip-stored selected. Its version has their number as `record_count`,
-// the first paths as `path`, the hash and file count of each table as `scattered_checksums`, the tables'
-// `directory_hash` as `record_samples`, and hash_partitions as `checksum`.
+// the first paths as `path`, the hash and file count of each table as `scattered_checksums`, and the tables'
+// `directory_hash` as `record_samples`.
 RegistryKey make_selection_key(const std::string& ingest_id) { return hash_key_text("selection " + ingest_id); }
-
-// Its version has the ID of the ingest that replaced this one.
-RegistryKey make_replacement_key(const std::string& ingest_id) { return hash_key_text("replacement " + ingest_id); }
 
 struct TableFiles {
   uint64_t count = 0;
@@ -37,35 +34,6 @@ std::multimap<uint64_t, TableFiles> count_table_files(std::span<const TrackedFil
                               table_inputs.size() == version.file_paths.size()});
   }
   return tables;
-}
-
-// Returns a hash of the directories and partition values of `files`, or 0 unless all belong to tables.
-uint64_t hash_partitions(std::span<const TrackedFile> files) {
-  std::set<std::string> partitions;
-  for (const TrackedFile& file : files) {
-    if (file.input.table_version == nullptr) return 0;
-    partitions.insert(file.make_sibling(Path(file.input.canonical_path).parent_path()).identity);
-  }
-  uint64_t hash = 0;
-  for (const std::string& partition : partitions) hash = hash_bytes(view_bytes(partition), hash);
-  return hash;
-}
-
-// Returns whether `files`, which belong to tables, are all current files of their directories.
-bool has_whole_partitions(std::span<const TrackedFile> files) {
-  std::set<std::string_view> input_paths;
-  std::map<std::string, const LoggedTableVersion*> directories;
-  for (const TrackedFile& file : files) {
-    input_paths.insert(file.input.canonical_path);
-    directories.emplace(Path(file.input.canonical_path).remove_filename(), file.input.table_version.get());
-  }
-  for (const auto& [directory, version] : directories) {
-    const std::set<std::string>& paths = version->file_paths;
-    for (auto path = paths.lower_bound(directory); path != paths.end() && path->starts_with(directory); ++path) {
-      if (!input_paths.contains(*path)) return false;
-    }
-  }
-  return true;
 }
 
 // Returns the number of `files` outside tables that stand for no file of the ingest. It is 0 if none has the path of
@@ -127,8 +95,6 @@ void check_selection_named(std::span<const TrackedFile> files, RegistryView& reg
   registry.fetch_entries({&key, 1});
   if (const RegistryMatch* selection = registry.find_entry(key)) {
     const FileVersion& version = selection->version.value();
-    // The log need not show which files these partitions had.
-    if (version.checksum != 0 && version.checksum == hash_partitions(files) && has_whole_partitions(files)) return;
     // A whole table replaces exactly its own files, whose number a compaction or an append has changed.
     std::multimap<uint64_t, TableFiles> tables = count_table_files(files);
     uint64_t stored_count = version.record_count;
@@ -245,9 +211,7 @@ RegistryEntry make_selection_entry(std::span<const TrackedFile> files, const std
     if (file.records.count > 0 || file.input.table_version != nullptr)
       contents.emplace(file.records.checksum, is_part ? file.input.path : "");
   }
-  FileVersion selection{.record_count = contents.size(),
-                        .checksum = hash_partitions(files),
-                        .path = paths.substr(0, kMaxRegistryPathBytes)};
+  FileVersion selection{.record_count = contents.size(), .path = paths.substr(0, kMaxRegistryPathBytes)};
   for (const auto& [table_hash, table] : count_table_files(files) | std::views::take(kMaxTableCount)) {
     selection.scattered_checksums.append_range(std::array{table_hash, table.count});
     selection.record_samples.push_back(table.directory_hash);
@@ -257,23 +221,6 @@ RegistryEntry make_selection_entry(std::span<const TrackedFile> files, const std
 
 bool has_selection_entry(const std::string& replaced_id, const RegistryView& registry) {
   return registry.find_entry(make_selection_key(replaced_id)) != nullptr;
-}
-
-RegistryEntry make_replacement_entry(const std::string& replaced_id, const std::string& ingest_id) {
-  // Without a count, the leader would list it as a retraction of release 0.4.0.
-  return {make_replacement_key(replaced_id), FileVersion{.record_count = 1, .ingest_id = ingest_id}};
-}
-
-bool has_live_replacement(std::string ingest_id, RegistryView& registry) {
-  for (std::set<std::string> visited_ids; visited_ids.insert(ingest_id).second;) {
-    const RegistryKey key = make_replacement_key(ingest_id);
-    registry.fetch_entries({&key, 1});
-    const RegistryMatch* match = registry.find_entry(key);
-    if (match == nullptr) return false;
-    if (!match->is_undone) return true;
-    ingest_id = match->version.value().ingest_id;
-  }
-  return false;
 }
 
 void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,

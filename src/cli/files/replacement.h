@@ -12,11 +12,6 @@ RegistryEntry make_selection_entry(std::span<const TrackedFile> files, const std
 // Returns whether the ingest has that entry. It follows check_replaced_files.
 bool has_selection_entry(const std::string& replaced_id, const RegistryView& registry);
 
-// Returns the entry that tells the replacement of `replaced_id` by `ingest_id` from its undo.
-RegistryEntry make_replacement_entry(const std::string& replaced_id, const std::string& ingest_id);
-// Returns whether a live ingest has replaced `ingest_id`, or one of its replacements.
-bool has_live_replacement(std::string ingest_id, RegistryView& registry);
-
 // Requires that replacing the ingest `replaced_id` by `files` neither removes other files nor stores rows twice. It
 // follows check_files_not_grown or check_batch_not_forgotten.
 void check_replaced_files(std::span<const TrackedFile> files, RegistryView& registry, const std::string& dataset,

@@ -544,8 +544,7 @@ void check_files_not_grown(std::span<TrackedFile> files, RegistryView& registry,
     const std::optional<StoredPrefix> prefix = find_stored_prefix(file, predecessors, registry, retractions,
                                                                   /*skips_stored_files=*/false, options, thread_count);
     // Two files can start with the same row.
-    if (!prefix || (prefix->is_removed() && !prefix->is_replaced) ||
-        (prefix->version.record_count == 1 && prefix->may_be_of_other_file)) {
+    if (!prefix || prefix->is_removed() || (prefix->version.record_count == 1 && prefix->may_be_of_other_file)) {
       new_files.push_back(&file);
       continue;
     }

@@ -4,7 +4,6 @@
 
 #include "cli/files/live_versions.h"
 #include "cli/files/overwritten_versions.h"
-#include "cli/files/replacement.h"
 #include "cli/files/retractions.h"
 #include "cli/files/version_history.h"
 
@@ -138,18 +137,12 @@ StoredPrefix describe_stored_prefix(const TrackedFile& file, std::span<const Reg
   }
   prefix.is_removal_exact &= !is_unverified && (prefix.removed_ranges.empty() || registry.has_replaced_ingest() ||
                                                 !may_hide_duplicate(file, prefix.version, matches, registry));
-  prefix.is_replaced =
-      prefix.is_removed() && !prefix.is_retracted && has_live_replacement(prefix.version.ingest_id, registry);
   prefix.may_be_of_other_file = is_unverified || !may_continue_stored_file(file, matches, registry);
   return prefix;
 }
 
 void check_prefix_can_be_omitted(const TrackedFile& file, const StoredPrefix& prefix) {
   const FileVersion& version = prefix.version;
-  check_input(!prefix.is_replaced,
-              "{} starts with the {} records that {} stored, which were replaced since, so nothing is stored; to store "
-              "only the later rows, delete those rows from it, and if the replacement has none of them, {}",
-              file.input.path, version.record_count, describe_ingests(version), kWholeFileRemedy);
   if (prefix.is_removed()) refuse_removed_prefix(file, version, prefix.is_retracted);
   if (prefix.may_be_of_other_file) refuse_longer_file(file, version, version.path);
   if (prefix.removed_ranges.empty()) return;

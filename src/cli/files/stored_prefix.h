@@ -13,10 +13,9 @@ struct StoredPrefix {
   std::vector<std::pair<uint64_t, uint64_t>> removed_ranges;
   bool is_removal_exact = true;  // If not, the dataset may have some records of `removed_ranges`.
   bool is_retracted = false;
-  bool is_replaced = false;  // All were removed, but a live replacement can have some.
   bool may_be_of_other_file = false;
 
-  bool is_removed() const;  // The dataset has none of the records from this file.
+  bool is_removed() const;  // The dataset has none of the records.
 };
 
 // `matches` are the result of list_stored_prefixes for `predecessors`, whose retractions must be fetched. They are not

@@ -61,7 +61,8 @@ class DelimitedTable final : public TextTable {
     if (!has_header_line || end == 0) return end;
     // A row that may be a repeated header stays with its underline.
     const std::string_view rows = text.substr(0, end - 1), last_line = rows.substr(rows.rfind(line_end_) + 1);
-    if (trim_spaces(last_line) != header_line_ && !boost::icontains(last_line, field_names.front())) return end;
+    const std::string& name = *std::ranges::max_element(field_names, {}, &std::string::size);
+    if (trim_spaces(last_line) != header_line_ && !boost::icontains(last_line, name)) return end;
     const size_t previous_end = find_row_end(text.substr(0, end - 1));
     return previous_end > 0 ? previous_end : end;
   }
@@ -227,7 +228,9 @@ class DelimitedTable final : public TextTable {
     for (const auto& [field, name] : std::views::zip(fields.first(stored_field_count), field_names)) {
       const std::string_view text = trim_spaces(field);
       const auto starts_character = [](uint8_t byte) { return byte >> 6 != 2; };
-      if (text.find_first_not_of(is_markdown ? "-:" : "-=") != text.npos ||
+      if (text.find_first_not_of(is_markdown                   ? "-:"
+                                 : text.size() < kMinDashCount ? "-"
+                                                               : "-=") != text.npos ||
           (!is_markdown && std::ssize(text) < std::ranges::count_if(name, starts_character)))
         return false;
       max_dash_count = std::max(max_dash_count, text.size());
