@@ -10,4 +10,4 @@ of dashes, and so a component. Any table of strings gained a record.
 The first fix skipped such a row anywhere in the file, where it can be a record. The second missed it below a repeated header with other column widths, since it compared the header's bytes (found by the clients tester).
 Equals signs and the rule of a Markdown table now count too. A Markdown table without outer bars does so only with as many dashes as each name has characters.
 
-**Test.** `underline` in `tests/test_ingest_readings.py`.
+**Test.** `underline` in `tests/test_ingest_readings.py`. The open case is in `tests/test_open_readers.py`.

@@ -114,7 +114,7 @@ def test_a_lock_is_lost_although_the_server_describes_its_aborted_claim(cluster,
             is_released.wait(cluster.timeout_seconds)
         response = request.forward_to_server()
         if request.method == "GET" and "uploadId=" in request.path and response[0] == 404:
-            return 200, {}, b"<ListPartsResult></ListPartsResult>"
+            return 200, {}, b"<ListPartsResult><UploadId>aborted</UploadId></ListPartsResult>"
         return response
 
     with use_proxy(cluster, minio, handle_request):

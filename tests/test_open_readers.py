@@ -103,3 +103,8 @@ def test_a_truncated_text_file_is_refused(cut_bytes):
     document = preview_input("n\n1500\n2500\n3500\n"[:-cut_bytes])
     with raise_as_bug():
         assert "error" in document or [record["n"] for record in document["records"]] == [1500, 2500, 3500]
+
+
+@mark_open_bug("a rule with fewer dashes than the name has characters counts only between outer bars")
+def test_the_rule_of_a_markdown_table_without_outer_bars_is_no_link():
+    check_refusal_or_count("src_device | dst_device\n--- | ---\nr1 | r2\nr2 | r3\n", 2)
