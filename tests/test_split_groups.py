@@ -44,7 +44,8 @@ def load_events(cluster, row_count=400_000):
 
 
 def test_split_groups_equal_duckdb(start_cluster):
-    cluster = load_events(start_cluster(worker_count=6, memory="32MiB", thread_count=2))
+    # The sample differs between clusters, so the largest group of each split job must be well above the threshold.
+    cluster = load_events(start_cluster(worker_count=6, memory="32MiB", thread_count=2), row_count=480_000)
     filters = {"one": "account = 0", "negative-start": "amount >= 80000", "few": "amount < 100", "none": "amount < 0"}
     reports = run_checked_jobs(
         cluster, [LABEL_JOB, *(LABEL_JOB | {"name": name, "where": where} for name, where in filters.items())]
