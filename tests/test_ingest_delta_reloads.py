@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from support.cluster import wait_until
 from support.commands import try_command, write_text
+from support.open_bugs import poll_until
 from test_ingest_delta_history import MODES, REFUSAL, DeltaTable
 from test_ingest_file_rules import ingest_on_host, needs_namespaces
 from test_ingest_follow import stop_follower, wait_for_metrics
@@ -190,6 +191,23 @@ def test_a_follower_stores_no_file_of_a_refused_reload(cluster, is_vacuumed):
     wait_for_files(["bc", "d"], [9])
     table.write_commit({"e": [5], "f": [10]}, partitionValues={"load": "2"})
     wait_for_files(["bce", "df"], [9, 10])
+    stop_follower(table, follower)
+
+
+@pytest.mark.parametrize("change", ["touch", "rewrite"])
+def test_a_follower_withholds_a_reload_after_the_refused_file_changes(cluster, change):
+    table, partition = DeltaTable(cluster), {"partitionValues": {"load": "2"}}
+    table.write_commit({"a": [1, 2, 3, 4], "z": [50]}, partitionValues={"load": "1"})
+    table.store_new("--drop", "load")
+    table.write_commit(removed=["a"])
+    table.write_commit({"b": [2, 1], "c": [4, 3]}, **partition)
+    follower = table.start_ingest("--follow", "--interval", 0.5)
+    wait_for_metrics(table, follower_bad_files=2)
+    if change == "touch":
+        os.utime(table.directory / "b")
+    else:
+        table.write_commit({"d": [1]}, ["b"], **partition)
+    assert poll_until(lambda: table.read_values() != [1, 2, 3, 4, 50], 4) is None
     stop_follower(table, follower)
 
 

@@ -48,7 +48,7 @@ enum class FileState : uint8_t {
   kInvalid,
   kUnreadable,  // Unlike an invalid file, it is tried again without a change.
   kReloaded,    // It is refused for a stored first record, and tried again with each new file of its table.
-  kWithheld,    // It may belong to the reload of such a file, and is tried again once its table has none.
+  kWithheld,    // It may belong to the reload of such a file, and is tried again once that is stored.
 };
 
 struct FollowedFile {
@@ -82,7 +82,6 @@ class Follower {
   void store_finished_files() {
     list_files();
     check_history();
-    release_withheld_files();
     std::vector<FollowedFile*> batch;
     uint64_t batch_bytes = 0;
     for (FollowedFile& file : files_ | std::views::values) {
@@ -159,13 +158,9 @@ class Follower {
     marker_ = marker;
   }
 
-  void release_withheld_files() {
-    std::set<std::string_view> directories;
-    for (const FollowedFile& file : files_ | std::views::values) {
-      if (file.state == FileState::kReloaded) directories.insert(file.input.table_directory);
-    }
+  void release_withheld_files(const std::string& table_directory) {
     for (FollowedFile& file : files_ | std::views::values) {
-      if (file.state == FileState::kWithheld && !directories.contains(file.input.table_directory))
+      if (file.state == FileState::kWithheld && file.input.table_directory == table_directory)
         file.state = FileState::kFinished;
     }
   }
@@ -246,7 +241,10 @@ class Follower {
       }
       write_marker();
     }
-    for (FollowedFile* file : files) file->state = FileState::kStored;
+    for (FollowedFile* file : files) {
+      if (std::exchange(file->state, FileState::kStored) == FileState::kReloaded)
+        release_withheld_files(file->input.table_directory);
+    }
   }
 
   void send_report() {
