@@ -11,7 +11,7 @@ import pytest
 from support.cluster import Cluster, wait_until
 from support.commands import read_log, try_command
 from support.data import build_table
-from support.disks import get_mounted_directory, limit_free_space, stall_fsync, start_on_small_disks
+from support.disks import fill_disk, get_mounted_directory, limit_free_space, stall_fsync, start_on_small_disks
 from support.failpoint_gate import FailpointBarrier, FailpointGate
 from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from support.storage import (
@@ -335,18 +335,39 @@ def test_archives_follow_the_recorders(start_cluster):
     assert len(list_archives(cluster)) == 5
 
 
-def test_a_decommission_does_not_wait_for_archives_that_fit_no_disk(start_cluster):
+def run_batch_beside_full_disks(start_cluster, full_ids):
+    """Return three workers, of which `full_ids` have less space above their reserve than the batch's archive takes."""
     disk_bytes = 48 << 20
     cluster = start_on_small_disks(start_cluster, 3, disk_bytes)
     generator = np.random.default_rng(1)
     table = pa.table({name: generator.integers(1 << 62, size=5000) for name in "abcd"})
     cluster.ingest_files("t", [cluster.write_table(table)])
     cluster.wait_until_healthy()
-    limit_free_space(cluster, disk_bytes // 50 + (48 << 10))  # Above the reserve by less than the archive's size.
+    for worker_id in full_ids:
+        fill_disk(cluster, worker_id, disk_bytes // 50 + (48 << 10))
     cluster.run_batch([{"name": name, "kind": "sort", "dataset": "t", "key": [name], "limit": 1000} for name in "abcd"])
+    return cluster
+
+
+def test_a_decommission_does_not_wait_for_archives_that_fit_no_disk(start_cluster):
+    cluster = run_batch_beside_full_disks(start_cluster, list_worker_ids(range(3)))
     kill_workers(cluster, ["worker-2"])
     cluster.run_command("cluster", "decommission", "worker-2")
     assert cluster.list_process_ids("worker") == ["worker-0", "worker-1"]
+
+
+@mark_open_bug("a decommission does not wait for full recorders", is_strict=False)
+def test_a_decommission_keeps_the_only_copy_of_an_archive(start_cluster):
+    cluster = run_batch_beside_full_disks(start_cluster, full_ids := list_worker_ids(range(2)))
+
+    def count_archives(worker_id):
+        return len(list(get_mounted_directory(cluster, worker_id).glob("**/batches/*")))
+
+    wait_until(lambda: count_archives("worker-2") == 1, "worker-2 has the archive")
+    process = cluster.start_command("cluster", "decommission", "worker-2")
+    poll_until(lambda: process.poll() is not None, 20)
+    with raise_as_bug():
+        assert process.poll() != 0 or any(map(count_archives, full_ids))
 
 
 def test_a_decommission_waits_for_the_archives(start_cluster):

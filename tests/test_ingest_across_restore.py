@@ -4,8 +4,12 @@ import shutil
 import signal
 import subprocess
 
+import test_ingest_before_finalize
 from support.cluster import read_process_state, wait_until
+from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_skip_stored import Spool
+
+unfinalized_cluster = test_ingest_before_finalize.unfinalized_cluster
 
 
 def take_backup(cluster):
@@ -29,8 +33,9 @@ def pause_after_selection(cluster, spool):
     return ingest
 
 
-def test_a_grown_file_is_stored_whole_if_the_restore_removed_its_start(start_cluster):
-    spool = Spool(cluster := start_cluster(2))
+def store_grown_file_across_restore(cluster):
+    """Return the dataset's values. The restore removes the file's start, 2 and 3."""
+    spool = Spool(cluster)
     spool.write_file("a.csv", [1])
     spool.store_new()
     backup_directory = take_backup(cluster)
@@ -41,7 +46,18 @@ def test_a_grown_file_is_stored_whole_if_the_restore_removed_its_start(start_clu
     restore_backup(cluster, backup_directory)
     ingest.send_signal(signal.SIGCONT)
     cluster.finish_command(ingest)
-    assert spool.read_values() == [1, 2, 3, 4]
+    return spool.read_values()
+
+
+def test_a_grown_file_is_stored_whole_if_the_restore_removed_its_start(start_cluster):
+    assert store_grown_file_across_restore(start_cluster(2)) == [1, 2, 3, 4]
+
+
+@mark_open_bug("a registry position has no history before feature version 7")
+def test_a_grown_file_is_stored_whole_across_a_restore_before_finalization(unfinalized_cluster):
+    values = store_grown_file_across_restore(unfinalized_cluster)
+    with raise_as_bug():
+        assert values == [1, 2, 3, 4]
 
 
 def test_a_file_is_not_repeated_if_another_run_stored_it_after_the_restore(start_cluster):

@@ -311,6 +311,19 @@ def test_an_underline_stays_with_a_header_whose_first_name_is_empty():
     assert preview_input(text, "--header")["record_count"] == 120_000
 
 
+def test_an_underline_stays_with_a_wider_header_in_a_partition_directory(tmp_path):
+    (directory := tmp_path / "collector_site=1").mkdir()
+    rows = "".join(f"h{index},c\nhost ,site \n-----,-----\n" for index in range(200_000))
+    (directory / "a.csv").write_text(f"host,site\n----,----\n{rows}")
+    assert preview_input(tmp_path, "--header")["record_count"] == 200_000
+
+
+@pytest.mark.parametrize("character", "-=")
+def test_the_underline_of_a_short_name_is_no_record(character):
+    text = "ip,device\n--,------\n10.0.0.1,r1\n".replace("-", character)
+    assert read_rows(text, "--header") == ["10.0.0.1,r1"]
+
+
 def test_a_short_run_of_equals_signs_is_a_value():
     assert read_rows("op,x\n===,=\nlt,y\n", "--header") == ["===,=", "lt,y"]
 

@@ -61,7 +61,8 @@ class DelimitedTable final : public TextTable {
     if (!has_header_line || end == 0) return end;
     // A row that may be a repeated header stays with its underline.
     const std::string_view rows = text.substr(0, end - 1), last_line = rows.substr(rows.rfind(line_end_) + 1);
-    const std::string& name = *std::ranges::max_element(field_names, {}, &std::string::size);
+    const std::string& name =
+        *std::ranges::max_element(field_names | std::views::take(stored_field_count), {}, &std::string::size);
     if (trim_spaces(last_line) != header_line_ && !boost::icontains(last_line, name)) return end;
     const size_t previous_end = find_row_end(text.substr(0, end - 1));
     return previous_end > 0 ? previous_end : end;
@@ -225,17 +226,20 @@ class DelimitedTable final : public TextTable {
     constexpr size_t kMinDashCount = 3;
     const bool is_markdown = dialect_.separator == '|' && header_line_.starts_with('|');
     size_t max_dash_count = 0;
+    bool has_operator = false;  // Such as ==, which is a value unless each field is as long as its name.
+    bool has_name_lengths = true;
     for (const auto& [field, name] : std::views::zip(fields.first(stored_field_count), field_names)) {
       const std::string_view text = trim_spaces(field);
       const auto starts_character = [](uint8_t byte) { return byte >> 6 != 2; };
-      if (text.find_first_not_of(is_markdown                   ? "-:"
-                                 : text.size() < kMinDashCount ? "-"
-                                                               : "-=") != text.npos ||
-          (!is_markdown && std::ssize(text) < std::ranges::count_if(name, starts_character)))
+      const auto name_length = std::ranges::count_if(name, starts_character);
+      if (text.find_first_not_of(is_markdown ? "-:" : "-=") != text.npos ||
+          (!is_markdown && std::ssize(text) < name_length))
         return false;
+      has_operator |= text.size() < kMinDashCount && text.contains('=');
+      has_name_lengths &= std::ssize(text) == name_length;
       max_dash_count = std::max(max_dash_count, text.size());
     }
-    return max_dash_count >= kMinDashCount;
+    return max_dash_count >= kMinDashCount && (!has_operator || has_name_lengths);
   }
 
   // `text` follows a header. Returns the size of its first line if that is an underline, and otherwise 0.
