@@ -13,5 +13,7 @@ A second released them as soon as that file was touched or rewritten, which stor
 **Cost.** Each such commit reads the refused file again, and takes two attempts. If the deleted file was vacuumed, every new file of the table is refused until the refused one is stored or has left the table, as with `--skip-stored`. In the latter case, the files that were refused meanwhile need a restart.
 
 **Open.** A file that is stored before the one with the first record appears is a partial reload.
+The withheld files wait for the table's next new file, and for a restart if the refused one changes first (found by a fourth tester, a model; `test_a_follower_stores_the_withheld_files_of_an_idle_table`).
+That is the last fix's cost. It stays, since those files are named on stderr and the earlier version repeated rows.
 
 **Test.** `test_a_follower_stores_no_file_of_a_refused_reload`, `test_a_follower_withholds_a_reload_after_the_refused_file_changes` and `test_a_follower_stores_the_withheld_files_once_the_refused_one_is_stored` in `tests/test_ingest_delta_reloads.py`.

@@ -11,4 +11,4 @@ The first fix skipped such a row anywhere in the file, where it can be a record.
 The third missed `==` below a short name, and a repeated header at a chunk's end if a partition column had the longest name (found by a further tester, a model).
 Equals signs and the rule of a Markdown table now count too. A Markdown table without outer bars does so only with as many dashes as each name has characters.
 
-**Test.** `underline` in `tests/test_ingest_readings.py`. The open case is in `tests/test_open_readers.py`.
+**Test.** `underline` in `tests/test_ingest_readings.py`. The open cases, among them `==` beside a wider column, are in `tests/test_open_readers.py`.

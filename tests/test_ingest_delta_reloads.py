@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from support.cluster import wait_until
 from support.commands import try_command, write_text
-from support.open_bugs import poll_until
+from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from test_ingest_delta_history import MODES, REFUSAL, DeltaTable
 from test_ingest_file_rules import ingest_on_host, needs_namespaces
 from test_ingest_follow import stop_follower, wait_for_metrics
@@ -211,7 +211,8 @@ def test_a_follower_withholds_a_reload_after_the_refused_file_changes(cluster, c
     stop_follower(table, follower)
 
 
-def test_a_follower_stores_the_withheld_files_once_the_refused_one_is_stored(cluster):
+def follow_table_and_store_refused_file(cluster):
+    """Return a table and its follower, which has withheld the file with the value 31."""
     table = DeltaTable(cluster)
     table.write_commit({"a": [1, 2]}, partitionValues={"day": "1"})
     table.store_new("--drop", "day")
@@ -221,6 +222,20 @@ def test_a_follower_stores_the_withheld_files_once_the_refused_one_is_stored(clu
     follower = table.start_ingest("--follow", "--interval", 0.1)
     wait_for_metrics(table, follower_bad_files=2)
     cluster.run_command("ingest", table.dataset, table.directory / "b", "--batch-id", "remedy")
+    return table, follower
+
+
+@mark_open_bug("a follower tries the refused file again only with a new file of its table")
+def test_a_follower_stores_the_withheld_files_of_an_idle_table(cluster):
+    table, follower = follow_table_and_store_refused_file(cluster)
+    is_stored = poll_until(lambda: 31 in table.read_values(), 5)
+    stop_follower(table, follower)
+    with raise_as_bug():
+        assert is_stored
+
+
+def test_a_follower_stores_the_withheld_files_once_the_refused_one_is_stored(cluster):
+    table, follower = follow_table_and_store_refused_file(cluster)
     table.write_commit({"d": [41]}, partitionValues={"day": "3"})
     wait_until(lambda: table.read_values() == [1, 1, 2, 21, 31, 41], "the files c and d are stored")
     stop_follower(table, follower)

@@ -105,6 +105,11 @@ def test_a_truncated_text_file_is_refused(cut_bytes):
         assert "error" in document or [record["n"] for record in document["records"]] == [1500, 2500, 3500]
 
 
-@mark_open_bug("a rule with fewer dashes than the name has characters counts only between outer bars")
-def test_the_rule_of_a_markdown_table_without_outer_bars_is_no_link():
-    check_refusal_or_count("src_device | dst_device\n--- | ---\nr1 | r2\nr2 | r3\n", 2)
+@mark_open_bug("short runs of dashes or equals signs can also be values")
+@pytest.mark.parametrize(
+    "content",
+    ["src_device | dst_device\n--- | ---\nr1 | r2\nr2 | r3\n", "id,device\n==,========\na,r1\nb,r2\n"],
+    ids=["markdown_without_outer_bars", "uneven_equals_signs"],
+)
+def test_a_short_underline_is_no_record(content):
+    check_refusal_or_count(content, 2, "--header")
