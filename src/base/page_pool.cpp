@@ -127,7 +127,11 @@ void record_reserved_bytes(int64_t size) {
 void* take_pooled_mapping(size_t size) {
   Mapping mapping = take_similar_mapping(size);
   if (mapping == nullptr || mapping.get_deleter().size == size) return mapping.release();
+#ifdef __SANITIZE_THREAD__
+  return nullptr;  // ThreadSanitizer does not see mremap, and would keep the earlier accesses to the new address.
+#else
   return try_remap(mapping, size, nullptr);
+#endif
 }
 
 void release_mapping(void* data, size_t size) {
