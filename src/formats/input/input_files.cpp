@@ -66,7 +66,14 @@ void visit_entries(const Path& directory, const std::function<void(const Path&, 
     }
     return;
   }
-  for (const Path& path : list_local_directory(directory)) visit(path, is_input_directory(path));
+  // add_file reports an entry whose type is unknown, so that a follower continues with the others.
+  std::error_code error;
+  for (const Path& path : list_local_directory(directory)) visit(path, filesystem::is_directory(path, error));
+}
+
+bool is_deleted(const Path& path) {
+  std::error_code error;
+  return !is_object_url(path) && filesystem::status(path, error).type() == filesystem::file_type::not_found;
 }
 
 bool is_export_file(const Path& path) {
@@ -166,7 +173,7 @@ class InputLister {
         try {
           visit_directory(path, paths, manifest_paths);
         } catch (const std::exception& exception) {
-          if (is_input_directory(path)) add_entry_error(convert_exception(exception));
+          if (!is_deleted(path)) add_entry_error(convert_exception(exception));
         }
       }
     });

@@ -1,6 +1,8 @@
 #include "formats/input/input_paths.h"
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
 #include <map>
 #include <mutex>
 #include <set>
@@ -106,6 +108,20 @@ ObjectSnapshot& get_snapshot() {
   return snapshot;
 }
 
+// Throws kIo if `error`, such as EIO or ESTALE, leaves it unknown whether the local `path` is there.
+void check_query_error(const Path& path, std::error_code error) {
+  constexpr std::array kDefiniteErrors = {0, ENOENT, ENOTDIR, EACCES, EPERM, ELOOP, ENAMETOOLONG};
+  if (!std::ranges::contains(kDefiniteErrors, error.value()))
+    throw_error(ErrorCode::kIo, "cannot access {}: {}", path.native(), error.message());
+}
+
+std::filesystem::file_status get_local_status(const Path& path) {
+  std::error_code error;
+  const std::filesystem::file_status status = std::filesystem::status(path, error);
+  check_query_error(path, error);
+  return status;
+}
+
 }  // namespace
 
 void load_input_objects(const Path& url) { get_snapshot().load_objects(url); }
@@ -113,21 +129,21 @@ void load_input_objects(const Path& url) { get_snapshot().load_objects(url); }
 std::optional<ObjectInfo> find_input_object(const Path& url) { return get_snapshot().find_object(url); }
 
 bool is_input_directory(const Path& path) {
-  std::error_code error;
-  return is_object_url(path) ? get_snapshot().is_directory(path / "") : std::filesystem::is_directory(path, error);
+  return is_object_url(path) ? get_snapshot().is_directory(path / "") : is_directory(get_local_status(path));
 }
 
 bool is_input_present(const Path& path) {
-  std::error_code error;
-  return is_object_url(path) ? find_input_object(path).has_value() : std::filesystem::exists(path, error);
+  return is_object_url(path) ? find_input_object(path).has_value() : exists(get_local_status(path));
 }
 
 std::vector<Path> list_input_directory(const Path& directory, const std::string& name_prefix) {
   if (is_object_url(directory)) return {std::from_range, get_snapshot().list_entries(directory / "", name_prefix)};
   std::set<Path> entries;
-  for (std::error_code error; const Path& path : std::filesystem::directory_iterator(directory, error)) {
+  std::error_code error;
+  for (const Path& path : std::filesystem::directory_iterator(directory, error)) {
     if (path.filename().native().starts_with(name_prefix)) entries.insert(path);
   }
+  check_query_error(directory, error);
   return {std::from_range, entries};
 }
 

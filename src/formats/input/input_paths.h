@@ -12,9 +12,10 @@ void load_input_objects(const Path& url);
 // Like a local query, it returns nothing if access is denied.
 std::optional<ObjectInfo> find_input_object(const Path& url);
 
+// These three throw kIo if a local query fails for another reason than absence or denied access.
 bool is_input_directory(const Path& path);
 bool is_input_present(const Path& path);
-// Returns the sorted entries whose names start with `name_prefix`; nothing if `directory` cannot be listed.
+// Returns the sorted entries whose names start with `name_prefix`; nothing if `directory` is absent or denied.
 std::vector<Path> list_input_directory(const Path& directory, const std::string& name_prefix = "");
 // Returns whether one of the functions above was refused the listing of the objects below `directory`.
 bool is_input_listing_denied(const Path& directory);

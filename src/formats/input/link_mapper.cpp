@@ -3,6 +3,7 @@
 #include <utf8proc.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 
 #include "base/error.h"
@@ -15,6 +16,8 @@ namespace {
 
 // What a neighbor table has for a port without a neighbor. A CSV export adds the apostrophe.
 constexpr WordList kAbsentDeviceNames = {"", "-", "--", "'-", "'--", "n/a", "\\N", "NULL", "#N/A", "<NA>"};
+// These match in this letter case only, since NAN and Nan also name places.
+constexpr std::array<std::string_view, 3> kPythonAbsentNames = {"None", "nan", "NaN"};
 constexpr size_t kMaxAbsentNameSize = std::ranges::max(kAbsentDeviceNames, {}, &std::string_view::size).size();
 
 // Names after normalize_name. The first kind of field is an up/down field whatever its values, and the second may be.
@@ -204,7 +207,8 @@ class LinkMapper final : public RecordMapper {
         continue;
       }
       const std::string_view name = trim_spaces(batch.texts[field.index][row]);
-      if (is_null(name) || (name.size() <= kMaxAbsentNameSize && contains_word(kAbsentDeviceNames, name)))
+      if (is_null(name) || (name.size() <= kMaxAbsentNameSize && contains_word(kAbsentDeviceNames, name)) ||
+          std::ranges::contains(kPythonAbsentNames, name))
         return &field;
     }
     return nullptr;

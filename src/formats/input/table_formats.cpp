@@ -14,7 +14,9 @@ constexpr std::string_view kDeltaFormatName = "Delta Lake";
 
 // Credentials that may not list `directory` may still read its objects, of which `known_names` are the usual ones.
 bool has_log_directory(const Path& directory, WordList known_names) {
-  if (is_input_directory(directory)) return true;
+  // A link's target may be unmounted.
+  std::error_code error;
+  if (is_input_directory(directory) || (!is_object_url(directory) && is_symlink(directory, error))) return true;
   return is_input_listing_denied(directory) &&
          std::ranges::any_of(known_names, [&](std::string_view name) { return is_input_present(directory / name); });
 }
@@ -78,14 +80,15 @@ bool has_iceberg_file_name(const std::string& name) {
 }
 
 TableResolver::LoggedTable* TableResolver::find_table(const Path& directory) {
-  const auto [entry, is_new] = tables_.try_emplace(directory);
-  if (!is_new) return entry->second.get();
+  if (const auto entry = tables_.find(directory); entry != tables_.end()) return entry->second.get();
+  // A detection that throws must leave no entry.
+  std::shared_ptr<LoggedTable> table;
   if (const std::string_view format_name = detect_table_format(directory); !format_name.empty()) {
-    entry->second = std::make_shared<LoggedTable>(directory, format_name);
+    table = std::make_shared<LoggedTable>(directory, format_name);
   } else if (has_input_parent(directory) && find_table(directory.parent_path()) != nullptr) {
-    entry->second = tables_.at(directory.parent_path());
+    table = tables_.at(directory.parent_path());
   }
-  return entry->second.get();
+  return (tables_[directory] = std::move(table)).get();
 }
 
 void TableResolver::refuse_table(const LoggedTable& table, std::string_view reason) {

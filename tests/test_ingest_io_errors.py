@@ -1,0 +1,63 @@
+"""An error of the input's file system is not taken for an absent file."""
+
+import subprocess
+
+import pytest
+from support.cluster import TIMEOUT_SECONDS
+from support.commands import try_command
+from support.open_bugs import require_strace
+from test_ingest_delta_history import DeltaTable
+from test_ingest_skip_stored import Spool
+
+STAT_CALLS = "stat,newfstatat,statx"
+
+
+def ingest_with_faults(spool, path, faults):
+    """Ingest the directory of `spool` while strace applies `faults` to the client's system calls on `path`."""
+    require_strace()
+    cluster, log_path = spool.cluster, spool.cluster.create_path(".log")
+    tracer = ["strace", "-f", "-qq", "-o", log_path, "-P", path, *(f"--inject={fault}" for fault in faults)]
+    command = [*tracer, *cluster.build_command("ingest", spool.dataset, spool.directory)]
+    result = subprocess.run(command, env=cluster.environment, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert "(INJECTED)" in log_path.read_text()
+    return result
+
+
+def create_table_with_removed_file(cluster):
+    table = DeltaTable(cluster)
+    table.write_commit({"a.parquet": [1]})
+    table.write_commit({"b.parquet": [2]}, removed=["a.parquet"])
+    return table
+
+
+@pytest.mark.parametrize("first_failed_call", [1, 2])
+def test_an_inaccessible_subdirectory_fails_the_ingest(cluster, first_failed_call):
+    spool = Spool(cluster)
+    (spool.directory / "router").mkdir()
+    spool.write_file("a.csv", [1])
+    spool.write_file("router/b.csv", [2])
+    faults = [f"{STAT_CALLS}:error=ESTALE:when={first_failed_call}+", "openat:error=ESTALE"]
+    result = ingest_with_faults(spool, spool.directory / "router", faults)
+    assert result.returncode > 0 and "router: Stale file handle" in result.stderr, result
+    spool.run_ingest()
+    assert spool.read_values() == [1, 2]
+
+
+def test_an_error_of_the_delta_log_admits_no_removed_file(cluster):
+    table = create_table_with_removed_file(cluster)
+    result = ingest_with_faults(table, table.directory / "_delta_log", [f"{STAT_CALLS}:error=EIO:when=1"])
+    assert result.returncode > 0 and "_delta_log: Input/output error" in result.stderr, result
+    table.store_new()
+    assert table.read_values() == [2]
+
+
+def test_a_dangling_link_to_the_delta_log_admits_no_removed_file(cluster):
+    table = create_table_with_removed_file(cluster)
+    log_path, target_path = table.directory / "_delta_log", cluster.create_path()
+    moved_path = log_path.rename(cluster.create_path())
+    log_path.symlink_to(target_path)
+    result = try_command(cluster, "ingest", table.dataset, table.directory)
+    assert result.returncode > 0 and "Delta Lake" in result.stderr, result
+    moved_path.rename(target_path)
+    table.store_new()
+    assert table.read_values() == [2]
