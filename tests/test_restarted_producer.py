@@ -3,20 +3,27 @@
 import shutil
 
 from support.cluster import wait_until
+from support.data import generate_flows
 from support.failpoint_gate import FailpointGate
-from test_retry_charges import SORT, run_until_round, start_loaded_cluster
+from test_retry_charges import SORT, run_until_round
+
+from bench.oracle import FLOW_SCHEMA
 
 
 def test_a_fetch_before_the_first_session_of_a_restarted_worker_reports_no_damage(start_cluster):
-    cluster = start_loaded_cluster(start_cluster, "flows", worker_count=4)
+    cluster = start_cluster(worker_count=4)
+    cluster.ignore_host_stalls()  # worker-1 must get replicas and keep its output, and worker-0 must get a reader.
+    cluster.ingest_table("flows", generate_flows(200_000), FLOW_SCHEMA)
+    cluster.wait_until_healthy()
     job = SORT | {"rounds": 5}
-    cluster.set_failpoint("scan.skip_rebalancing", "enable")  # worker-1 must keep a unit, and so have an output.
 
     def read_log(process_id):
         return (cluster.cluster_directory / f"logs/{process_id}.log").read_text()
 
     process, round_gate = run_until_round(cluster, job, 1)
-    reader_gate = FailpointGate(cluster, f"task.round.before_start@{cluster.get_pid('worker-0')}")
+    # This failpoint precedes the reader's first fetch, and follows the input permit, which a blocked scheduler does not
+    # send. A gate does not enable its fault.
+    reader_gate = FailpointGate(cluster, f"exchange.drop_delivery@{cluster.get_pid('worker-0')}")
     round_gate.release_thread()
     reader_gate.wait_for_thread()
     replacement_gate = FailpointGate(cluster, "task.scan.before_start")
