@@ -77,6 +77,7 @@ def test_a_scan_that_waits_for_shared_cpus_is_not_slow(start_cluster):
 
 def test_a_scan_that_gives_up_all_its_units_is_no_retry(start_cluster):
     cluster = start_cluster(4)
+    cluster.set_failpoint("membership.extend_timeout", "enable")  # worker-0 must get a scan despite a late heartbeat.
     record_count = cluster.ingest_table("flows", generate_flows(300_000), FLOW_SCHEMA)["record_count"]
     cluster.wait_until_healthy()
     scan_gate = FailpointGate(cluster, f"task.scan.before_claim@{cluster.get_pid('worker-0')}")
@@ -92,8 +93,7 @@ def test_a_scan_that_gives_up_all_its_units_is_no_retry(start_cluster):
     scan_gate.release_thread()
     report = cluster.finish_batch(process)
     cluster.oracle.check_batch([F2], report, None)
-    leader_log = read_leader_log(cluster)
-    assert count_retries(report) == 0 or "backup_started" in leader_log or "attempts_lost" in leader_log
+    assert count_retries(report) == 0 or "backup_started" in read_leader_log(cluster)
 
 
 def test_a_short_delay_adds_no_graph_sketch(start_cluster):

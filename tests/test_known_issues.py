@@ -46,6 +46,7 @@ def test_a_job_whose_client_dies_succeeds_only_once_its_export_is_published(clus
 
 def test_unreported_input_is_charged_after_its_worker_dies(start_cluster):
     cluster = start_loaded_cluster(start_cluster, "links")
+    cluster.ignore_host_stalls()  # The task must stay on its first worker.
     gates = {
         worker["id"]: FailpointGate(cluster, f"task.round.before_start@{worker['pid']}")
         for worker in cluster.list_processes("worker")
@@ -60,12 +61,14 @@ def test_unreported_input_is_charged_after_its_worker_dies(start_cluster):
         return None
 
     worker_id = wait_until(find_blocked_worker, "the round's only task starts")
-    cluster.clear_failpoints()
+    for gate in gates.values():
+        gate.path.unlink()
     cluster.set_failpoint("task.before_send_report", "sleep 600000", worker_id)
     failpoint_path = cluster.set_failpoint("task.round.before_report", "once sleep 600000", worker_id)
     gates[worker_id].release_thread()
     cluster.wait_for_failpoint(failpoint_path)  # The task has read its whole input.
     cluster.kill_process(worker_id)
+    cluster.clear_failpoints()  # The heartbeat timeout returns to normal, so that the leader detects the kill.
     (report,) = cluster.finish_batch(process)["jobs"]
     assert report["retry_bytes"] > 0
 

@@ -45,7 +45,7 @@ def test_a_lost_task_is_charged_what_it_has_read_again(start_cluster):
         columns = {name: pa.array([random.bytes(800) for _ in range(120)], pa.binary(800)) for name in schema}
         cluster.ingest_table("t", pa.table(columns), schema)
     cluster.wait_until_healthy()
-    cluster.set_failpoint("scan.skip_rebalancing", "enable")  # The task then has a remote source.
+    cluster.ignore_host_stalls()  # Both workers then scan, so the task has a remote source.
     worker_pids = [worker["pid"] for worker in cluster.list_processes("worker")]
     job = {"name": "sorted", "kind": "sort", "dataset": "t", "key": ["value_0"]}
     process, round_gate = run_until_round(cluster, job, 1)

@@ -261,7 +261,7 @@ def test_a_disk_fault_during_ingest_and_the_nightly_aborts_nothing(start_cluster
 def test_the_shuffle_output_of_a_failed_disk_is_recomputed(start_cluster):
     cluster = start_cluster(2, "32MiB", options=FOUR_DISKS)
     cluster.ingest_table("flows", generate_flows(1_000_000), FLOW_SCHEMA)
-    cluster.set_failpoint("scan.skip_rebalancing", "enable")  # worker-0 must keep its units, and so write a file.
+    cluster.ignore_host_stalls()  # worker-0 must get units and keep them, and so write a file.
     process, round_gate = run_until_round(cluster, SORT, 1)
     gate = FailpointBarrier(cluster, "task.round.before_start")  # No reader may notice the fault before the worker.
     round_gate.release_thread()

@@ -95,10 +95,12 @@ def test_failed_read_repeats_only_that_source(cluster, job):
 def test_producer_is_lost_in_the_middle_of_a_read(start_cluster):
     # On the shared cluster, the read errors of earlier tests can make the leader avoid worker-0.
     cluster = start_loaded_cluster(start_cluster)
+    cluster.ignore_host_stalls()  # So can a late heartbeat.
     gate = FailpointGate(cluster, f"exchange.during_read@{cluster.get_pid('worker-0')}")
     output_directory = cluster.create_path()
     process = cluster.start_batch([NET_SORT], output_directory)
     gate.wait_for_thread()
+    cluster.clear_failpoints()  # The heartbeat timeout returns to normal, so that the leader detects the kills.
     for worker_id in ("worker-1", "worker-2"):
         cluster.kill_process(worker_id)
     gate.release_thread()
