@@ -56,6 +56,7 @@ def list_thread_ids(pid):
 
 def test_a_scan_that_waits_for_shared_cpus_is_not_slow(start_cluster):
     cluster = start_graph_cluster(start_cluster, 4, 600)
+    cluster.set_failpoint("membership.extend_timeout", "enable")  # worker-0 must get a scan despite a late heartbeat.
     job = SKETCHES | {"delta": 1e-15}
     pid = cluster.get_pid("worker-0")
     earlier_thread_ids = list_thread_ids(pid)
