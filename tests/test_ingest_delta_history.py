@@ -351,3 +351,13 @@ def test_the_comparison_with_many_deleted_files_reads_each_new_file_once(table):
     assert measure_cpu_seconds() < 8 * first_seconds + 0.5
     table.write_commit({"repeated": [10**6, 57 * row_count + 3]})
     assert REFUSAL in table.get_error("--skip-stored")
+
+
+def test_skip_stored_stores_a_table_file_with_the_reordered_rows_of_another(cluster):
+    table = DeltaTable(cluster)
+    table.write_commit({"a.parquet": [1, 2]})
+    table.store_new()
+    table.write_commit({"b.parquet": [2, 1]})
+    for _ in range(2):
+        table.store_new()
+        assert table.read_values() == [1, 1, 2, 2]

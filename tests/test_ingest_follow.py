@@ -13,6 +13,7 @@ import time
 
 import pytest
 from support.cluster import wait_until
+from support.failpoint_gate import FailpointGate
 from support.http_api import read_metrics
 from support.storage import read_parts
 from test_ingest_skip_stored import Spool
@@ -158,3 +159,18 @@ def test_nfcapd_feeds_a_follower_while_processes_are_killed(start_cluster, tmp_p
     cluster.run_batch([{"name": "all", "kind": "sort", "dataset": spool.dataset, "key": ["bytes"]}], directory)
     byte_counts = [count for table in read_parts(directory / "all") for count in table["bytes"].to_pylist()]
     assert [len(byte_counts), sum(byte_counts)] == expected
+
+
+def test_a_follower_stores_a_file_whose_dataset_is_created_during_the_commit(cluster):
+    spool, other_spool = Spool(cluster), Spool(cluster)
+    spool.write_file("a.csv", [1])  # Its inferred type is u64.
+    gate = FailpointGate(cluster, "ingest.before_first_read")
+    follower = spool.start_ingest("--follow", "--interval", 0.1)
+    gate.wait_for_thread()
+    cluster.run_command("ingest", spool.dataset, other_spool.write_file("b.csv", [-1]))
+    # The follower commits this file only after it has finished with the first.
+    spool.write_file("c.csv", [2])
+    gate.release_thread()
+    wait_until(lambda: 2 in spool.read_values(), "c.csv is stored")
+    stop_follower(spool, follower)
+    assert spool.read_values() == [-1, 1, 2]

@@ -61,3 +61,11 @@ def test_a_dangling_link_to_the_delta_log_admits_no_removed_file(cluster):
     moved_path.rename(target_path)
     table.store_new()
     assert table.read_values() == [2]
+
+
+@pytest.mark.parametrize("system_calls", ["readlink,readlinkat", "statx"])
+def test_an_error_does_not_make_a_file_count_as_a_pipe(cluster, system_calls):
+    spool = Spool(cluster)
+    path = spool.write_file("a.csv", [1])
+    result = ingest_with_faults(spool, path, [f"{system_calls}:error=EIO"])
+    assert result.returncode > 0 and "a.csv: Input/output error" in result.stderr, result

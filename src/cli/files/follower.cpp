@@ -209,6 +209,8 @@ class Follower {
           store_files({files.begin(), middle});
           return store_files({middle, files.end()});
         }
+        // Another ingest may have created the dataset with another schema, which the next attempt uses.
+        if (bad_files.empty() && error_count == 1) continue;
         if (bad_files.empty()) bad_files.emplace(0, error);
         for (const auto& [index, file_error] : bad_files | std::views::reverse) {
           report_bad_file(*files[index], file_error);

@@ -277,6 +277,32 @@ bool is_content_stored(const TrackedFile& file, const RegistryView& registry) {
       });
 }
 
+// Returns those of `files` that a table has appended with the rows of one of its stored, current files in another
+// order. is_content_stored finds that file only by an equal first record.
+std::set<const TrackedFile*> find_reordered_table_files(std::span<const TrackedFile> files, RegistryView& registry) {
+  std::map<RegistryKey, std::set<uint64_t>> stored_checksums;  // By table and partition.
+  std::set<const TrackedFile*> reordered_files;
+  for (const TrackedFile& file : files) {
+    const InputFile& input = file.input;
+    if (input.table_directory.empty() || input.provenance.may_be_rewritten || file.records.count == 0 ||
+        registry.find_entry(file.make_content_key()) == nullptr || find_path_version(file, registry) != nullptr ||
+        registry.find_entry(file.make_first_record_key()) != nullptr)
+      continue;
+    const auto [entry, is_new] = stored_checksums.try_emplace(file.make_sibling(input.table_directory).make_path_key());
+    if (is_new) {
+      std::vector<RegistryKey> keys;
+      for (const auto& path : input.table_version->file_paths) keys.push_back(file.make_sibling(path).make_path_key());
+      registry.fetch_entries(keys);
+      for (const RegistryKey& key : keys) {
+        const RegistryMatch* match = registry.find_entry(key);
+        if (may_have_live_records(match)) entry->second.insert(match->version.value().checksum);
+      }
+    }
+    if (entry->second.contains(file.records.checksum)) reordered_files.insert(&file);
+  }
+  return reordered_files;
+}
+
 // A release before feature version 7, which stores no `host_hash`, may have read other values from the same bytes.
 // Requires that no file has the bytes of such a version from any of their paths, as it has after a rotation.
 void check_readings_unchanged(std::span<const TrackedFile> files, const RegistryView& registry,
@@ -459,8 +485,9 @@ SkippedFiles remove_stored_files(std::vector<TrackedFile>& files, RegistryView& 
   }
   check_reloaded_copies(reloaded_files, registry);
   const std::map<RegistryKey, std::string> untracked_ingest_ids = find_untracked_ingests(files, registry);
+  const std::set<const TrackedFile*> reordered_files = find_reordered_table_files(files, registry);
   const auto has_new_content = [&](const TrackedFile& file) {
-    return file.records.count > 0 && !is_content_stored(file, registry) &&
+    return file.records.count > 0 && (!is_content_stored(file, registry) || reordered_files.contains(&file)) &&
            !untracked_ingest_ids.contains(file.make_content_key());
   };
   if (std::ranges::any_of(reinserted_files, [&](const TrackedFile* file) { return has_new_content(*file); })) {

@@ -28,8 +28,9 @@ Duration convert_to_duration(const statx_timestamp& time) {
 
 std::optional<struct statx> read_inode(const std::string& path) {
   struct statx inode{};
-  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &inode) != 0) return std::nullopt;
-  return inode;
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &inode) == 0) return inode;
+  check_query_error(path, {errno, std::generic_category()});
+  return std::nullopt;
 }
 
 // A file system reuses the numbers of deleted inodes.

@@ -210,6 +210,7 @@ class InputLister {
       throw_error(ErrorCode::kInvalidInput, "{}: {}", path, std::strerror(errno));
     } else if (std::error_code error; S_ISREG(status.st_mode)) {
       file.canonical_path = filesystem::canonical(path, error);
+      check_query_error(path, error);
       file.size = status.st_size;
     }
     if (!file.canonical_path.empty() && !tables_.resolve_file(file, is_directory_entry))

@@ -108,13 +108,6 @@ ObjectSnapshot& get_snapshot() {
   return snapshot;
 }
 
-// Throws kIo if `error`, such as EIO or ESTALE, leaves it unknown whether the local `path` is there.
-void check_query_error(const Path& path, std::error_code error) {
-  constexpr std::array kDefiniteErrors = {0, ENOENT, ENOTDIR, EACCES, EPERM, ELOOP, ENAMETOOLONG};
-  if (!std::ranges::contains(kDefiniteErrors, error.value()))
-    throw_error(ErrorCode::kIo, "cannot access {}: {}", path.native(), error.message());
-}
-
 std::filesystem::file_status get_local_status(const Path& path) {
   std::error_code error;
   const std::filesystem::file_status status = std::filesystem::status(path, error);
@@ -123,6 +116,12 @@ std::filesystem::file_status get_local_status(const Path& path) {
 }
 
 }  // namespace
+
+void check_query_error(const Path& path, std::error_code error) {
+  constexpr std::array kDefiniteErrors = {0, ENOENT, ENOTDIR, EACCES, EPERM, ELOOP, ENAMETOOLONG};
+  if (!std::ranges::contains(kDefiniteErrors, error.value()))
+    throw_error(ErrorCode::kIo, "cannot access {}: {}", path.native(), error.message());
+}
 
 void load_input_objects(const Path& url) { get_snapshot().load_objects(url); }
 

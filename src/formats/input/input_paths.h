@@ -12,7 +12,10 @@ void load_input_objects(const Path& url);
 // Like a local query, it returns nothing if access is denied.
 std::optional<ObjectInfo> find_input_object(const Path& url);
 
-// These three throw kIo if a local query fails for another reason than absence or denied access.
+// Throws kIo if `error`, such as EIO or ESTALE, leaves it unknown whether the local `path` is there.
+void check_query_error(const Path& path, std::error_code error);
+
+// These three call check_query_error for a local path.
 bool is_input_directory(const Path& path);
 bool is_input_present(const Path& path);
 // Returns the sorted entries whose names start with `name_prefix`; nothing if `directory` is absent or denied.
