@@ -11,8 +11,7 @@
 **Failed attempt.** The first version called a disk full only below its reserve. Writers stop just above that, so a decommission on disks that the cluster had filled waited for ever.
 A second tester (a model) found that. A recorder now counts as full while its last archive was refused for space.
 
-**Open.** If only the leaving worker had space for an archive, its copy is given up without a warning (shown by a third tester, a model; `a_decommission_keeps_the_only_copy_of_an_archive`).
-etcd still has the batch. Waiting for the full recorders is the failed attempt above. Not tried: waiting only while a leaving worker that is up has the only copy.
+That [gave up an archive](decommission-gives-up-only-archive.md) for which only the leaving worker had space.
 
 **Cost.** A decommission of most recorders takes as long as that repair.
 

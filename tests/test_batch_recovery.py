@@ -356,18 +356,45 @@ def test_a_decommission_does_not_wait_for_archives_that_fit_no_disk(start_cluste
     assert cluster.list_process_ids("worker") == ["worker-0", "worker-1"]
 
 
-@mark_open_bug("a decommission does not wait for full recorders", is_strict=False)
-def test_a_decommission_keeps_the_only_copy_of_an_archive(start_cluster):
+def count_mounted_archives(cluster, worker_id):
+    return len(list(get_mounted_directory(cluster, worker_id).glob("**/batches/*")))
+
+
+def decommission_only_archive_holder(start_cluster):
+    """Return the cluster and its waiting decommission of worker-2, which alone had space for a batch's archive."""
     cluster = run_batch_beside_full_disks(start_cluster, full_ids := list_worker_ids(range(2)))
-
-    def count_archives(worker_id):
-        return len(list(get_mounted_directory(cluster, worker_id).glob("**/batches/*")))
-
-    wait_until(lambda: count_archives("worker-2") == 1, "worker-2 has the archive")
+    wait_until(lambda: count_mounted_archives(cluster, "worker-2") == 1, "worker-2 has the archive")
     process = cluster.start_command("cluster", "decommission", "worker-2")
-    poll_until(lambda: process.poll() is not None, 20)
-    with raise_as_bug():
-        assert process.poll() != 0 or any(map(count_archives, full_ids))
+    wait_until(
+        lambda: process.poll() is not None or request_drain(cluster, "worker-2").get("may_hold_last_archive"),
+        "the decommission ends, or waits for the archive",
+    )
+    assert poll_until(lambda: process.poll() is not None, 3) is None
+    assert not any(count_mounted_archives(cluster, worker_id) for worker_id in full_ids)
+    return cluster, process
+
+
+def test_a_decommission_keeps_the_only_copy_of_an_archive(start_cluster):
+    cluster, process = decommission_only_archive_holder(start_cluster)
+    cluster.kill_process("coordinator-0")
+    cluster.start_process("coordinator-0")
+    assert poll_until(lambda: process.poll() is not None, 8) is None  # The leader awaits the reports for 5 s.
+    fill_disk(cluster, "worker-0", 8 << 20)
+    cluster.finish_command(process)
+    assert count_mounted_archives(cluster, "worker-0") == 1
+    assert cluster.list_process_ids("worker") == ["worker-0", "worker-1"]
+
+
+@pytest.mark.parametrize("is_forced", [True, False], ids=["force", "delete"])
+def test_the_only_copy_of_an_archive_can_be_given_up(start_cluster, is_forced):
+    cluster, process = decommission_only_archive_holder(start_cluster)
+    assert any("no remaining worker has the archive" in line for line in process.stderr)
+    process.kill()
+    process.communicate()
+    if not is_forced:
+        cluster.run_command("batch", "delete", *list_batch_ids(cluster))
+    cluster.run_command("cluster", "decommission", "worker-2", *["--force"] * is_forced)
+    assert cluster.list_process_ids("worker") == ["worker-0", "worker-1"]
 
 
 def test_a_decommission_waits_for_the_archives(start_cluster):

@@ -169,6 +169,7 @@ void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers
     bool is_finished = true;
     bool is_needed_by_jobs = false;
     bool are_archives_pending = false;
+    bool may_hold_last_archive = false;
     for (const ProcessEntry& worker : workers) {
       const Json state = call_worker_route(cluster, "POST", worker, "/drain", {{"max_lost_segment_count", loss_limit}});
       segment_count += state.value("remaining_segment_count", uint64_t{0});
@@ -176,6 +177,7 @@ void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers
       if (!loss_limit.is_null() && loss_limit > unavailable_count) loss_limit = unavailable_count;
       is_needed_by_jobs |= state.value("is_needed_by_jobs", false);
       are_archives_pending |= state.value("are_archives_pending", false);
+      may_hold_last_archive |= state.value("may_hold_last_archive", false);
       is_finished &= state.at("is_finished").get<bool>();
     }
     if (is_finished) return;
@@ -191,6 +193,11 @@ void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers
       }
     }
     if (are_archives_pending) progress += "; the archives of finished batches are being copied";
+    if (may_hold_last_archive) {
+      progress +=
+          "; no remaining worker has the archive of a finished batch: free disk space, delete the batch, or pass "
+          "--force to give up the archive";
+    }
     if (is_needed_by_jobs) progress += "; a job without a spare round must end or be cancelled";
     show_progress(progress);
   }

@@ -259,6 +259,35 @@ bool ArchiveStore::are_copies_pending() {
   return complete_domains.size() < std::min<size_t>(usable_domains.size(), kAcknowledgedCopyCount);
 }
 
+bool ArchiveStore::may_hold_last_copy(WorkerId id) {
+  Lock lock = catalog_.acquire_lock();
+  const StorageWorker& worker = replicas_.get_worker(id);
+  // A new leader lists each worker as down until it reports.
+  if (!is_required() || replicas_.is_down_for(worker, kWorkerReportTimeout)) return false;
+  const Peer draining_peer{.id = id, .address = worker.info.description.address};
+  std::vector<uint64_t> missing_hashes = list_content_hashes(catalog_.get_catalog());
+  std::vector<Peer> recorders = list_peers(/*are_recorders=*/true);
+  std::erase_if(recorders, [&](const Peer& peer) { return replicas_.get_worker(peer.id).info.is_draining; });
+  lock.unlock();
+  const auto try_list_copies = [&](const Peer& peer) -> std::optional<std::vector<uint64_t>> {
+    try {
+      return list_copies(peer);
+    } catch (const Error& error) {
+      spdlog::debug("archives_not_listed worker={} error={:?}", peer.id, std::string_view(error.what()));
+      return std::nullopt;
+    }
+  };
+  for (const Peer& recorder : recorders) {
+    if (missing_hashes.empty()) break;
+    if (const auto hashes = try_list_copies(recorder))
+      std::erase_if(missing_hashes, [&](uint64_t hash) { return std::ranges::binary_search(*hashes, hash); });
+  }
+  if (missing_hashes.empty()) return false;
+  const auto hashes = try_list_copies(draining_peer);
+  return !hashes ||
+         std::ranges::any_of(*hashes, [&](uint64_t hash) { return std::ranges::binary_search(missing_hashes, hash); });
+}
+
 std::optional<ArchiveStore::Inventory> ArchiveStore::start_repair() {
   {
     const Lock lock = catalog_.acquire_lock();

@@ -44,6 +44,9 @@ class ArchiveStore {
   // Returns whether the repair has yet to give all archives to current recorders in two failure domains, and can do so.
   // Unlike the other methods, it needs the catalog's lock.
   bool are_copies_pending();
+  // Returns whether the draining worker `id` may have an archive that no answering recorder has, as when their disks
+  // are full. A worker that stays down counts as having none.
+  bool may_hold_last_copy(WorkerId id);
   // Returns the copies of the recorders that answer, or nothing unless they may differ from the catalog.
   std::optional<Inventory> start_repair();
   // Deletes the copies that the catalog does not list. If `inventory` has every recorder, each of them must have all

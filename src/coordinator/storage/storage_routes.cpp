@@ -148,6 +148,7 @@ StorageRoutes::StorageRoutes(HttpServer& server, CatalogService& catalog, Replic
                 {"remaining_segment_count", progress.remaining_segment_count},
                 {"unavailable_segment_count", progress.unavailable_segment_count},
                 {"are_archives_pending", progress.are_archives_pending},
+                {"may_hold_last_archive", progress.may_hold_last_archive},
                 {"is_needed_by_jobs", is_needed_by_jobs}};
   });
   server.add_json_route("DELETE", "/v1/workers/{index}/drain", [&](const HttpRequest& request, const Json&) {

@@ -190,8 +190,12 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id, LossLimit loss_limit, st
        (is_recorder_replaced(id) && replicas_.is_down_for(replicas_.get_worker(id), kRecorderTimeout)));
   const size_t segment_count = count_dependent_segments(id, loss_limit).count;
   const bool are_archives_pending = !loss_limit && archives_.are_copies_pending();
-  return {segment_count == 0 && are_records_moved && !may_receive_segments && !are_archives_pending, segment_count,
-          replicas_.count_segments(GroupHealth::kUnavailable), are_archives_pending};
+  const bool is_drained = segment_count == 0 && are_records_moved && !may_receive_segments && !are_archives_pending;
+  const uint64_t unavailable_count = replicas_.count_segments(GroupHealth::kUnavailable);
+  lock.unlock();
+  const bool may_hold_last_archive = is_drained && !loss_limit && archives_.may_hold_last_copy(id);
+  return {is_drained && !may_hold_last_archive, segment_count, unavailable_count, are_archives_pending,
+          may_hold_last_archive};
 }
 
 void WorkerRegistry::remove_worker(WorkerId id, bool is_configured, LossLimit loss_limit, std::string_view token_name) {

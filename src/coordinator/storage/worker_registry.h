@@ -14,6 +14,7 @@ struct DrainProgress {
   size_t remaining_segment_count = 0;
   uint64_t unavailable_segment_count = 0;  // Of the whole cluster: no copy is up.
   bool are_archives_pending = false;
+  bool may_hold_last_archive = false;  // Checked only once nothing else remains.
 };
 
 // Stores the members and the removed workers in the catalog, so that both survive `cluster recover`, and decommissions
