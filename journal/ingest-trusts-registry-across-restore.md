@@ -14,8 +14,7 @@ Commits and `write-registry` use the same check.
 
 **Cost.** 41 bytes per request. An ingest that runs across `cluster recover` reads its files again.
 
-**Open.** Before `cluster finalize`, the messages have no field for the history, so the bug remains (shown by a third tester, a model; an expected failure).
-Not tried: the client could compare its entries again once its upload is open.
+Before `cluster finalize`, the messages have no field for the history, so the client [compares its entries again](unfinalized-ingest-across-restore.md).
 
 **Limit.** The position is that of the client's first lookup. By reading, a run that also overlaps the backup itself, made from live snapshots, can still see an entry that the restore removes.
 

@@ -4,12 +4,18 @@ import shutil
 import signal
 import subprocess
 
+import pytest
 import test_ingest_before_finalize
 from support.cluster import read_process_state, wait_until
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_skip_stored import Spool
 
 unfinalized_cluster = test_ingest_before_finalize.unfinalized_cluster
+
+
+@pytest.fixture(params=["finalized", "unfinalized"])
+def any_cluster(request, start_cluster):
+    return start_cluster(2) if request.param == "finalized" else request.getfixturevalue("unfinalized_cluster")
 
 
 def take_backup(cluster):
@@ -26,54 +32,81 @@ def restore_backup(cluster, directory):
     cluster.run_command("cluster", "up")
 
 
-def pause_after_selection(cluster, spool):
-    cluster.set_failpoint("ingest.after_selection", "once pause")
+def pause_ingest(spool, failpoint="ingest.after_selection"):
+    spool.cluster.set_failpoint(failpoint, "once pause")
     ingest = spool.start_ingest("--skip-stored")
-    wait_until(lambda: read_process_state(ingest.pid) == "T", "the ingest stops at ingest.after_selection")
+    wait_until(lambda: read_process_state(ingest.pid) == "T", f"the ingest stops at {failpoint}")
     return ingest
 
 
-def store_grown_file_across_restore(cluster):
-    """Return the dataset's values. The restore removes the file's start, 2 and 3."""
+def raise_change_index(cluster):
     spool = Spool(cluster)
-    spool.write_file("a.csv", [1])
-    spool.store_new()
-    backup_directory = take_backup(cluster)
-    spool.write_file("log.csv", [2, 3])
-    spool.store_new()
-    spool.write_file("log.csv", [2, 3, 4])
-    ingest = pause_after_selection(cluster, spool)
-    restore_backup(cluster, backup_directory)
-    ingest.send_signal(signal.SIGCONT)
-    cluster.finish_command(ingest)
-    return spool.read_values()
-
-
-def test_a_grown_file_is_stored_whole_if_the_restore_removed_its_start(start_cluster):
-    assert store_grown_file_across_restore(start_cluster(2)) == [1, 2, 3, 4]
-
-
-@mark_open_bug("a registry position has no history before feature version 7")
-def test_a_grown_file_is_stored_whole_across_a_restore_before_finalization(unfinalized_cluster):
-    values = store_grown_file_across_restore(unfinalized_cluster)
-    with raise_as_bug():
-        assert values == [1, 2, 3, 4]
-
-
-def test_a_file_is_not_repeated_if_another_run_stored_it_after_the_restore(start_cluster):
-    spool = Spool(cluster := start_cluster(2))
-    spool.write_file("a.csv", [1])
-    spool.store_new()
-    backup_directory = take_backup(cluster)
-    # The abandoned history gets a higher change index than the restored one reaches.
     for value in range(100, 110):
         spool.write_file("log.csv", range(100, value + 1))
         spool.store_new()
-    (spool.directory / "log.csv").unlink()
-    spool.write_file("b.csv", [2])
-    ingest = pause_after_selection(cluster, spool)
-    restore_backup(cluster, backup_directory)
-    spool.store_new()
+
+
+def resume_ingest(cluster, ingest):
     ingest.send_signal(signal.SIGCONT)
     cluster.finish_command(ingest)
+
+
+def back_up_first_file(cluster):
+    """Return a spool with the stored value 1, and the backup's directory."""
+    spool = Spool(cluster)
+    spool.write_file("a.csv", [1])
+    spool.store_new()
+    return spool, take_backup(cluster)
+
+
+@pytest.mark.parametrize("is_index_reused", [False, True])
+def test_a_grown_file_is_stored_whole_if_the_restore_removed_its_start(any_cluster, is_index_reused):
+    spool, backup_directory = back_up_first_file(any_cluster)
+    spool.write_file("log.csv", [2, 3])
+    spool.store_new()
+    spool.write_file("log.csv", [2, 3, 4])
+    ingest = pause_ingest(spool)
+    restore_backup(any_cluster, backup_directory)
+    if is_index_reused:
+        raise_change_index(any_cluster)
+    resume_ingest(any_cluster, ingest)
+    assert spool.read_values() == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("is_index_reused", [False, True])
+def test_a_file_is_not_repeated_if_another_run_stored_it_after_the_restore(any_cluster, is_index_reused):
+    spool, backup_directory = back_up_first_file(any_cluster)
+    raise_change_index(any_cluster)  # Beyond that of the other run's commit.
+    spool.write_file("b.csv", [2])
+    ingest = pause_ingest(spool)
+    restore_backup(any_cluster, backup_directory)
+    spool.store_new()
+    if is_index_reused:
+        raise_change_index(any_cluster)
+    resume_ingest(any_cluster, ingest)
     assert spool.read_values() == [1, 2]
+
+
+def skip_renamed_file_across_restore(cluster, failpoint):
+    """Return the dataset's values after a further run. The restore removes the file's values, 2 and 3."""
+    spool, backup_directory = back_up_first_file(cluster)
+    path = spool.write_file("log.csv", [2, 3])
+    spool.store_new()
+    path.rename(path.with_name("log-1.csv"))
+    ingest = pause_ingest(spool, failpoint)
+    restore_backup(cluster, backup_directory)
+    raise_change_index(cluster)
+    resume_ingest(cluster, ingest)
+    spool.store_new()
+    return spool.read_values()
+
+
+def test_a_skipped_file_is_not_registered_after_the_restore_before_finalization(unfinalized_cluster):
+    assert skip_renamed_file_across_restore(unfinalized_cluster, "registry.before_recheck") == [1, 2, 3]
+
+
+@mark_open_bug("write-registry has neither a history nor an upload before feature version 7")
+def test_a_restore_directly_before_the_registration_of_a_skipped_file(unfinalized_cluster):
+    values = skip_renamed_file_across_restore(unfinalized_cluster, "registry.after_recheck")
+    with raise_as_bug():
+        assert values == [1, 2, 3]

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/failpoint.h"
+#include "base/hash.h"
 #include "client/ingest_uploader.h"
 
 namespace tercet {
@@ -21,11 +23,20 @@ bool read_index_pages(ClusterClient& cluster, Request request, const auto& consu
   return false;
 }
 
+// Returns 0 if `response` has no entry for `key`.
+uint64_t hash_match(const ReadRegistryRequest::Response& response, const RegistryKey& key) {
+  const auto entry = response.matches.find(key);
+  return entry == response.matches.end() ? 0 : hash_bytes(encode_message(entry->second)) | 1;
+}
+
 }  // namespace
 
 ReadRegistryRequest::Response RegistryView::read_registry(const ReadRegistryRequest& request) {
   ReadRegistryRequest::Response response = call_upload_route(cluster_, request);
   if (!position_) position_ = response.position;
+  if (!position_->history) {
+    for (const RegistryKey& key : request.keys) lookup_hashes_.emplace_back(key, hash_match(response, key));
+  }
   untracked_commit_time_ = response.untracked_commit_time;
   has_forgotten_ingests_ = response.has_forgotten_ingests;
   for (auto& [key, match] : response.matches)
@@ -135,7 +146,37 @@ void RegistryView::release_ingest_id(const std::string& ingest_id) {
   }
 }
 
+bool RegistryView::is_outdated(std::vector<RegistryKey> guard_keys) {
+  if (lookup_hashes_.empty()) return false;
+  std::ranges::sort(guard_keys);
+  const auto is_guarded = [&](const RegistryKey& key) { return std::ranges::binary_search(guard_keys, key); };
+  std::vector<std::pair<RegistryKey, uint64_t>> lookups;
+  std::ranges::copy_if(lookup_hashes_, std::back_inserter(lookups),
+                       [&](const auto& lookup) { return lookup.second != 0 || is_guarded(lookup.first); });
+  std::ranges::sort(lookups);
+  lookups.resize(lookups.size() - std::ranges::unique(lookups).size());
+  for (const auto chunk : lookups | std::views::chunk(kMaxRegistryRequestSize)) {
+    const auto response = call_upload_route(
+        cluster_, ReadRegistryRequest{.dataset = dataset_, .keys = {std::from_range, chunk | std::views::keys}});
+    // The leader's guard would miss the next changes, up to the index of the abandoned history.
+    if (response.position.change_index < get_position().change_index) return true;
+    for (const auto& [key, hash] : chunk) {
+      const uint64_t current_hash = hash_match(response, key);
+      if (current_hash != hash && (current_hash == 0 || is_guarded(key))) return true;
+    }
+  }
+  return false;
+}
+
 void RegistryView::write_entries(std::span<const RegistryEntry> entries) {
+  if (!entries.empty() && !lookup_hashes_.empty()) {
+    evaluate_failpoint("registry.before_recheck");
+    // The new entries can depend on any fetched one.
+    std::vector<RegistryKey> keys(std::from_range, matches_ | std::views::keys);
+    keys.append_range(entries | std::views::transform(&RegistryEntry::key));
+    if (is_outdated(std::move(keys))) return;
+    evaluate_failpoint("registry.after_recheck");
+  }
   for (const auto chunk : entries | std::views::chunk(kMaxRegistryRequestSize))
     call_upload_route(cluster_, WriteRegistryRequest{dataset_, get_position(), {chunk.begin(), chunk.end()}});
 }

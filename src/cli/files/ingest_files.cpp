@@ -203,11 +203,14 @@ class IngestAttempt {
     conditions.earlier_checksums = list_earlier_checksums(selection_.files);
     conditions.requires_dataset = selection_.options.needs_existing_dataset && get_cluster_feature_version() >= 7;
     // The guard covers the traffic samples only if they are read through `registry`.
-    const auto commit_batch = [&](RegistryView& registry, RegistryView& traffic_registry) {
+    const auto commit_batch = [&](RegistryView& registry,
+                                  RegistryView& traffic_registry) -> std::optional<IngestReceipt> {
       IngestProvenance provenance = describe_provenance(registry);
       const TrafficComparison traffic = check_traffic(traffic_registry, provenance.files);
       conditions.guard = make_guard(registry, provenance.registry_entries.value());
       if (&traffic_registry == &registry) conditions.guard.keys.append_range(traffic.keys);
+      // Only the selection's view is older than the upload. A later restore closes the upload, which fails the commit.
+      if (request_.skips_stored_files && registry.is_outdated(conditions.guard.keys)) return std::nullopt;
       provenance.registry_entries->append_range(traffic.entries);
       return session.commit_batch(std::move(provenance), conditions);
     };
