@@ -1,0 +1,102 @@
+"""Expected failures for open bugs in restores, recoveries, decommissions and the opening of disks."""
+
+import shutil
+import signal
+
+from support.cluster import read_process_state, wait_until
+from support.failpoint_gate import FailpointGate
+from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
+from support.storage import build_sort_job, generate_rows, ingest_rows, kill_workers, start_ingest
+from test_decommission import request_drain
+from test_ingest_across_restore import restore_backup, take_backup
+from test_ingest_skip_stored import Spool
+
+
+@mark_open_bug("the guard of an ingest has only the history of its first registry read")
+def test_a_grown_file_is_stored_whole_if_the_backup_was_taken_during_its_ingest(start_cluster):
+    spool = Spool(cluster := start_cluster(2))
+    spool.write_file("a.csv", [1])
+    spool.store_new()
+    spool.write_file("log.csv", [2, 3, 4])
+    cluster.set_failpoint("ingest.before_first_read", "once pause")
+    ingest = spool.start_ingest("--skip-stored")
+    wait_until(lambda: read_process_state(ingest.pid) == "T", "the ingest stops at ingest.before_first_read")
+    backup_directory = take_backup(cluster)
+    earlier_copy_path = cluster.create_path(".csv")
+    earlier_copy_path.write_text("n\n2\n3\n")
+    cluster.ingest_files(spool.dataset, [earlier_copy_path], "--skip-stored")
+    earlier_copy_path.unlink()
+    gate = FailpointGate(cluster, "ingest.after_selection")
+    ingest.send_signal(signal.SIGCONT)
+    gate.wait_for_thread()
+    restore_backup(cluster, backup_directory)
+    gate.release_thread()
+    cluster.finish_command(ingest, expected_status=None)
+    spool.store_new()
+    values = spool.read_values()
+    with raise_as_bug():
+        assert values == [1, 2, 3, 4]
+
+
+@mark_open_bug("a recovery without --force gives up the archives on failed disks")
+def test_a_recovery_keeps_a_batch_whose_disks_are_mounted_late(start_cluster):
+    cluster = start_cluster(2, options=["--disks", 3])
+    ingest_rows(cluster, "t", generate_rows(100, 0))
+    cluster.run_command("run", cluster.write_json({"jobs": [build_sort_job("t")]}), "--run-id", "night")
+    data_directory = cluster.cluster_directory / "data"
+
+    def list_archive_disks():
+        return {path.parents[1] for path in data_directory.glob("worker-*/disk-*/batches/*")}
+
+    wait_until(lambda: len(list_archive_disks()) == 2, "one disk of each worker has the archive")
+    wait_until(lambda: len(list(data_directory.glob("worker-*/mount_table"))) == 2, "each worker knows its disks")
+    cluster.stop_cluster()
+    shutil.rmtree(data_directory / "metadata-0")
+    hidden_directories = {disk: disk.rename(cluster.create_path()) for disk in list_archive_disks()}
+    cluster.run_command("cluster", "recover", expected_status=None)
+    cluster.stop_cluster()
+    for disk, hidden_directory in hidden_directories.items():
+        hidden_directory.rename(disk)
+    cluster.run_command("cluster", "recover")
+    exit_status = cluster.run_command("batch", "show", "night", expected_status=None).returncode
+    with raise_as_bug():
+        assert exit_status == 0
+
+
+@mark_open_bug("a worker writes `identity` by its path, and not through the directory that it has locked")
+def test_an_opening_worker_writes_no_identity_below_a_mount_point(start_cluster):
+    cluster = start_cluster(2, options=["--disks", 2])
+    mount_point = cluster.get_data_directory("worker-0") / "disk-1"
+    cluster.kill_process("worker-0")
+    (mount_point / "identity").unlink()  # Only then does the worker reach the failpoint before the unmount.
+    gate = FailpointGate(cluster, "migration.before_identity")
+    cluster.start_command("cluster", "start", "worker-0")
+    gate.wait_for_thread()
+    # Without a real mount in its mount table, the worker's next attempt would take the directory for a replaced disk.
+    cluster.set_failpoint("migration.before_identity", "error")
+    log_path = cluster.cluster_directory / "logs/worker-0.log"
+    log_size = len(log_path.read_text())
+    hidden_directory = mount_point.rename(cluster.create_path())
+    mount_point.mkdir()
+    gate.release_thread()
+    wait_until(
+        lambda: (
+            any((directory / "identity").exists() for directory in [mount_point, hidden_directory])
+            or "disk_failed" in log_path.read_text()[log_size:]
+        ),
+        "the worker writes the identity, or reports the disk as failed",
+    )
+    with raise_as_bug():
+        assert not list(mount_point.iterdir())
+
+
+@mark_open_bug("only a running decommission suspends a drain that ingests depend on")
+def test_an_ingest_succeeds_after_an_interrupted_decommission_and_one_crash(start_cluster):
+    cluster = start_cluster(3)
+    ingest_rows(cluster, "t", generate_rows(100, 0))
+    request_drain(cluster, "worker-2")
+    kill_workers(cluster, ["worker-0"])
+    ingest = start_ingest(cluster, "t", generate_rows(100, 1))
+    poll_until(lambda: ingest.poll() is not None, 10)
+    with raise_as_bug():
+        assert ingest.poll() == 0
