@@ -1,15 +1,19 @@
-"""Expected failures for open bugs in restores, recoveries, decommissions and the opening of disks."""
+"""Expected failures for open bugs in restores, recoveries, decommissions, upgrades and the opening of disks."""
 
 import shutil
 import signal
 
+import test_ingest_before_finalize
 from support.cluster import read_process_state, wait_until
 from support.failpoint_gate import FailpointGate
 from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
+from support.roles import create_role_client
 from support.storage import build_sort_job, generate_rows, ingest_rows, kill_workers, start_ingest
 from test_decommission import request_drain
 from test_ingest_across_restore import restore_backup, take_backup
 from test_ingest_skip_stored import Spool
+
+unfinalized_cluster = test_ingest_before_finalize.unfinalized_cluster
 
 
 @mark_open_bug("the guard of an ingest has only the history of its first registry read")
@@ -100,3 +104,48 @@ def test_an_ingest_succeeds_after_an_interrupted_decommission_and_one_crash(star
     poll_until(lambda: ingest.poll() is not None, 10)
     with raise_as_bug():
         assert ingest.poll() == 0
+
+
+@mark_open_bug("a client lists the exporters only at its start")
+def test_a_distributed_export_survives_the_replacement_of_its_machines(start_cluster, tmp_path):
+    cluster = start_cluster(2, options=["--export-root", tmp_path / "exports"])
+    ingest_rows(cluster, "t", generate_rows(100, 0))
+    cluster.set_failpoint("export.shorten_stall_timeout", "enable")
+    cluster.set_failpoint("export.before_lease", "once pause")
+    manifest_path = cluster.write_json({"jobs": [build_sort_job("t")]})
+    client = cluster.start_command("run", manifest_path, "--output", tmp_path / "exports/night", "--distributed")
+    wait_until(lambda: read_process_state(client.pid) == "T", "the client stops at export.before_lease")
+    cluster.run_command("cluster", "up", "--workers", 4)
+    cluster.run_command("cluster", "decommission", "worker-0", "worker-1")
+    client.send_signal(signal.SIGCONT)
+    result = cluster.finish_command(client, expected_status=None)
+    with raise_as_bug():
+        assert result.returncode == 0, result.stdout
+
+
+@mark_open_bug("`cluster finalize` does not wait for the archives of earlier batches")
+def test_a_recovery_just_after_finalize_keeps_or_counts_the_earlier_batch(unfinalized_cluster):
+    cluster = unfinalized_cluster
+    assert len(cluster.run_json("batch", "list")["batches"]) == 1
+    gate = FailpointGate(cluster, "archive.before_commit")
+    finalize = cluster.start_command("cluster", "finalize")
+    gate.wait_for_thread()
+    if not poll_until(lambda: finalize.poll() is not None, 10):
+        gate.release_thread()
+    cluster.finish_command(finalize)
+    cluster.stop_cluster()
+    shutil.rmtree(cluster.cluster_directory / "data/metadata-0")
+    report = cluster.run_json("cluster", "recover")
+    with raise_as_bug():
+        assert report["batch_count"] + report["lost_batch_count"] == 1
+
+
+@mark_open_bug("the status omits a removed worker of an earlier cluster.json, but not its exporter")
+def test_a_role_token_waits_for_no_exporter_of_a_removed_machine(start_cluster, tmp_path):
+    cluster = start_cluster(3, options=["--export-root", tmp_path / "exports"])
+    client = create_role_client(cluster, "read")
+    cluster.run_command("cluster", "decommission", "worker-2")
+    cluster.run_command("cluster", "wait")
+    result = client.run_command("cluster", "wait", "--timeout", 8, expected_status=None)
+    with raise_as_bug():
+        assert result.returncode == 0, result.stderr
