@@ -1,0 +1,35 @@
+"""A time that `add-column` introduces after an expiry also bounds the expired records, which read as the default."""
+
+import pytest
+from support.data import build_table
+from support.open_bugs import mark_open_bug, raise_as_bug
+from support.storage import DAY_MS, expire_before
+
+FIRST_DAY = 20_000
+SCHEMA = {"start_time": "timestamp", "export_time": "timestamp"}
+# By the time that a job bounds, the arguments of the `add-column` that introduces it.
+ADDITIONS = {
+    "end_time": ["duration_ms", "--type", "u32", "--default", DAY_MS],
+    "import_time": ["import_time", "--type", "timestamp", "--default", (FIRST_DAY + 6) * DAY_MS],
+}
+
+
+@pytest.mark.parametrize("time_name", ADDITIONS)
+@pytest.mark.parametrize(
+    "is_added_first",
+    [True, pytest.param(False, marks=mark_open_bug("add-column does not extend the dataset's expired times"))],
+)
+def test_a_bound_on_an_added_time_that_expired_records_reach_fails(cluster, is_added_first, time_name):
+    dataset = f"{time_name}-{is_added_first}"
+    times = [(FIRST_DAY + day) * DAY_MS for day in range(6)]
+    cluster.ingest_table(dataset, build_table(SCHEMA, dict.fromkeys(SCHEMA, times)), SCHEMA)
+    if not is_added_first:
+        expire_before(cluster, dataset, FIRST_DAY + 4)
+    cluster.run_command("dataset", "add-column", dataset, *ADDITIONS[time_name])
+    if is_added_first:
+        expire_before(cluster, dataset, FIRST_DAY + 4)
+    job = {"name": "count", "kind": "totals", "dataset": dataset, "where": f"{time_name} >= {times[4]}"}
+    report = cluster.run_batch([job], expected_status=None)["jobs"][0]
+    with raise_as_bug():
+        assert report["state"] == "failed", report["result"]
+    assert f'expired records can have "{time_name}" up to' in report["error"]
