@@ -2,7 +2,6 @@
 
 import pytest
 from support.data import build_table
-from support.open_bugs import mark_open_bug, raise_as_bug
 from support.storage import DAY_MS, expire_before
 
 FIRST_DAY = 20_000
@@ -15,10 +14,7 @@ ADDITIONS = {
 
 
 @pytest.mark.parametrize("time_name", ADDITIONS)
-@pytest.mark.parametrize(
-    "is_added_first",
-    [True, pytest.param(False, marks=mark_open_bug("add-column does not extend the dataset's expired times"))],
-)
+@pytest.mark.parametrize("is_added_first", [True, False])
 def test_a_bound_on_an_added_time_that_expired_records_reach_fails(cluster, is_added_first, time_name):
     dataset = f"{time_name}-{is_added_first}"
     times = [(FIRST_DAY + day) * DAY_MS for day in range(6)]
@@ -30,6 +26,5 @@ def test_a_bound_on_an_added_time_that_expired_records_reach_fails(cluster, is_a
         expire_before(cluster, dataset, FIRST_DAY + 4)
     job = {"name": "count", "kind": "totals", "dataset": dataset, "where": f"{time_name} >= {times[4]}"}
     report = cluster.run_batch([job], expected_status=None)["jobs"][0]
-    with raise_as_bug():
-        assert report["state"] == "failed", report["result"]
+    assert report["state"] == "failed", report["result"]
     assert f'expired records can have "{time_name}" up to' in report["error"]

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 import test_ingest_before_finalize
 from support.cluster import read_process_state, wait_until
+from support.failpoint_gate import FailpointGate
 from support.open_bugs import mark_open_bug, raise_as_bug
 from test_ingest_skip_stored import Spool
 
@@ -110,3 +111,25 @@ def test_a_restore_directly_before_the_registration_of_a_skipped_file(unfinalize
     values = skip_renamed_file_across_restore(unfinalized_cluster, "registry.after_recheck")
     with raise_as_bug():
         assert values == [1, 2, 3]
+
+
+def test_a_grown_file_is_stored_whole_if_the_backup_was_taken_during_its_ingest(start_cluster):
+    spool = Spool(cluster := start_cluster(2))
+    spool.write_file("a.csv", [1])
+    spool.store_new()
+    spool.write_file("log.csv", [2, 3, 4])
+    cluster.set_failpoint("ingest.before_first_read", "once pause")
+    ingest = spool.start_ingest("--skip-stored")
+    wait_until(lambda: read_process_state(ingest.pid) == "T", "the ingest stops at ingest.before_first_read")
+    backup_directory = take_backup(cluster)
+    earlier_copy_path = cluster.create_path(".csv")
+    earlier_copy_path.write_text("n\n2\n3\n")
+    cluster.ingest_files(spool.dataset, [earlier_copy_path], "--skip-stored")
+    earlier_copy_path.unlink()
+    gate = FailpointGate(cluster, "ingest.after_selection")
+    ingest.send_signal(signal.SIGCONT)
+    gate.wait_for_thread()
+    restore_backup(cluster, backup_directory)
+    gate.release_thread()
+    cluster.finish_command(ingest)
+    assert spool.read_values() == [1, 2, 3, 4]

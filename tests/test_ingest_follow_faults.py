@@ -123,7 +123,9 @@ def test_files_that_repeat_traffic_are_all_set_aside(cluster):
     assert spool.store_new("--schema", "flow", "--skip-type", "netflow")[0] == 2
 
 
-@pytest.mark.parametrize("entry", ["unreadable", "export", "unfinished_export", "table", "other_table"])
+@pytest.mark.parametrize(
+    "entry", ["unreadable", "unsearchable", "export", "unfinished_export", "table", "other_table", "commit_markers"]
+)
 def test_a_bad_subdirectory_does_not_stop_the_other_files(cluster, request, entry):
     spool, other = Spool(cluster), Spool(cluster)
     directory = spool.directory / "bad"
@@ -136,6 +138,16 @@ def test_a_bad_subdirectory_does_not_stop_the_other_files(cluster, request, entr
     elif entry == "unreadable":
         directory.mkdir(mode=0)
         request.addfinalizer(directory.rmdir)
+    elif entry == "unsearchable":
+        directory.mkdir()
+        spool.write_file("bad/a.csv", [5])
+        directory.chmod(0o600)
+        request.addfinalizer(lambda: directory.chmod(0o700))
+    elif entry == "commit_markers":
+        directory.mkdir()
+        for value in (5, 6):
+            spool.write_file(f"bad/{value}.csv", [value])
+        (directory / "_committed_1").touch()
     else:
         directory.mkdir()
         name = spool.write_file("bad/a.parquet", [5]).name

@@ -1,11 +1,12 @@
 """An error of the input's file system is not taken for an absent file."""
 
+import os
 import subprocess
 
 import pytest
 from support.cluster import TIMEOUT_SECONDS
 from support.commands import try_command
-from support.open_bugs import require_strace
+from support.open_bugs import mark_open_bug, raise_as_bug, require_strace
 from test_ingest_delta_history import DeltaTable
 from test_ingest_skip_stored import Spool
 
@@ -69,3 +70,24 @@ def test_an_error_does_not_make_a_file_count_as_a_pipe(cluster, system_calls):
     path = spool.write_file("a.csv", [1])
     result = ingest_with_faults(spool, path, [f"{system_calls}:error=EIO"])
     assert result.returncode > 0 and "a.csv: Input/output error" in result.stderr, result
+
+
+@mark_open_bug("a file without a canonical path counts as a pipe")
+def test_a_removed_file_below_an_unsearchable_directory_is_refused(cluster, request):
+    table = create_table_with_removed_file(cluster)
+    (parent := cluster.create_path()).mkdir()
+    request.addfinalizer(lambda: parent.chmod(0o700))
+    # Root searches any directory, unless it lacks these capabilities.
+    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+    command = [*prefix, *cluster.build_command("ingest", table.dataset, "a.parquet")]
+    result = subprocess.run(
+        ["sh", "-c", 'chmod 0 .. && exec "$@"', "sh", *command],
+        cwd=table.directory.rename(parent / "table"),
+        env=cluster.environment,
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+    )
+    with raise_as_bug():
+        assert result.returncode != 0, result
+    assert "a.parquet" in result.stderr

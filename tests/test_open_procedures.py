@@ -1,4 +1,4 @@
-"""Expected failures for open bugs in restores, recoveries, decommissions, upgrades and the opening of disks."""
+"""Expected failures for open bugs in recoveries, decommissions, upgrades and the opening of disks."""
 
 import shutil
 import signal
@@ -10,36 +10,8 @@ from support.open_bugs import mark_open_bug, poll_until, raise_as_bug
 from support.roles import create_role_client
 from support.storage import build_sort_job, generate_rows, ingest_rows, kill_workers, start_ingest
 from test_decommission import request_drain
-from test_ingest_across_restore import restore_backup, take_backup
-from test_ingest_skip_stored import Spool
 
 unfinalized_cluster = test_ingest_before_finalize.unfinalized_cluster
-
-
-@mark_open_bug("the guard of an ingest has only the history of its first registry read")
-def test_a_grown_file_is_stored_whole_if_the_backup_was_taken_during_its_ingest(start_cluster):
-    spool = Spool(cluster := start_cluster(2))
-    spool.write_file("a.csv", [1])
-    spool.store_new()
-    spool.write_file("log.csv", [2, 3, 4])
-    cluster.set_failpoint("ingest.before_first_read", "once pause")
-    ingest = spool.start_ingest("--skip-stored")
-    wait_until(lambda: read_process_state(ingest.pid) == "T", "the ingest stops at ingest.before_first_read")
-    backup_directory = take_backup(cluster)
-    earlier_copy_path = cluster.create_path(".csv")
-    earlier_copy_path.write_text("n\n2\n3\n")
-    cluster.ingest_files(spool.dataset, [earlier_copy_path], "--skip-stored")
-    earlier_copy_path.unlink()
-    gate = FailpointGate(cluster, "ingest.after_selection")
-    ingest.send_signal(signal.SIGCONT)
-    gate.wait_for_thread()
-    restore_backup(cluster, backup_directory)
-    gate.release_thread()
-    cluster.finish_command(ingest, expected_status=None)
-    spool.store_new()
-    values = spool.read_values()
-    with raise_as_bug():
-        assert values == [1, 2, 3, 4]
 
 
 @mark_open_bug("a recovery without --force gives up the archives on failed disks")

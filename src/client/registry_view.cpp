@@ -34,8 +34,10 @@ uint64_t hash_match(const ReadRegistryRequest::Response& response, const Registr
 ReadRegistryRequest::Response RegistryView::read_registry(const ReadRegistryRequest& request) {
   ReadRegistryRequest::Response response = call_upload_route(cluster_, request);
   if (!position_) position_ = response.position;
-  if (!position_->history) {
-    for (const RegistryKey& key : request.keys) lookup_hashes_.emplace_back(key, hash_match(response, key));
+  const bool is_later = response.position.change_index != position_->change_index;
+  for (const RegistryKey& key : request.keys) {
+    if (!position_->history || (is_later && response.matches.contains(key)))
+      lookup_hashes_.emplace_back(key, hash_match(response, key));
   }
   untracked_commit_time_ = response.untracked_commit_time;
   has_forgotten_ingests_ = response.has_forgotten_ingests;

@@ -53,8 +53,8 @@ class RegistryView {
 
   // Returns the position since which no fetched entry may change, for conclusions from this view to hold.
   RegistryPosition get_position() const { return position_.value_or(RegistryPosition()); }
-  // Before feature version 7, the position has no history, so its guard misses a restore. This then reads the entries
-  // again, and returns whether one has vanished, or one of `guard_keys` has changed. Otherwise it returns false.
+  // The guard misses a restore to a state after the position, and any restore before feature version 7. This reads the
+  // affected entries again, and returns whether one has vanished, or one of `guard_keys` has changed.
   bool is_outdated(std::vector<RegistryKey> guard_keys);
   // See ReadRegistryRequest::Response.
   int64_t get_untracked_commit_time() const { return untracked_commit_time_; }
@@ -69,7 +69,7 @@ class RegistryView {
   std::string replaced_id_;
   std::optional<RegistryPosition> position_;  // Of the first response.
   std::map<RegistryKey, RegistryMatch> matches_;
-  // Only if `position_` has no history: the hash of each lookup's result, or 0 if it had no entry.
+  // For the lookups that the history of `position_` does not cover: the result's hash, or 0 if it had no entry.
   std::vector<std::pair<RegistryKey, uint64_t>> lookup_hashes_;
   std::map<RegistryKey, std::vector<const RegistryMatch*>> lists_;  // These point into `matches_`.
   std::optional<UntrackedFiles> untracked_files_;

@@ -75,6 +75,17 @@ TimeMaxima compute_expired_times(const Schema& schema, const RecordSummary& summ
   return maxima;
 }
 
+TimeMaxima extend_expired_times(const Schema& schema, TimeMaxima times, Word watermark) {
+  const size_t column = schema.columns.size() - 1;
+  const Word default_value = schema.default_values.back().front();
+  if (schema.columns[column].type.kind == TypeKind::kTimestamp) times[schema.get_first_word(column)] = default_value;
+  if (const auto term = find_end_time_term(schema); term && term->second_column_index == column) {
+    const auto start = times.find(term->list_source_words(schema)[0]);
+    times[kEndTimeWord] = compute_end_time(*term, start == times.end() ? watermark - 1 : start->second, default_value);
+  }
+  return times;
+}
+
 TimeMaxima estimate_expired_times(const Schema& schema, RecordSummary summary, Word watermark) {
   for (const uint32_t word : list_timestamp_words(schema)) summary.max_lags.try_emplace(word);
   return compute_expired_times(schema, summary, watermark);

@@ -19,5 +19,7 @@ TimeMaxima compute_expired_times(const Schema& schema, const RecordSummary& summ
 // The same, but no upper bound for a summary without `max_lags`, as before kSecondaryTimesVersion: it estimates each
 // column's lag from its bounds. For a sample of records that no longer exist.
 TimeMaxima estimate_expired_times(const Schema& schema, RecordSummary summary, Word watermark);
+// Adds to `times`, of the records below `watermark`, those that the default of the added last column gives them.
+TimeMaxima extend_expired_times(const Schema& schema, TimeMaxima times, Word watermark);
 
 }  // namespace tercet

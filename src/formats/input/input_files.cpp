@@ -73,7 +73,7 @@ void visit_entries(const Path& directory, const std::function<void(const Path&, 
 
 bool is_deleted(const Path& path) {
   std::error_code error;
-  return !is_object_url(path) && filesystem::status(path, error).type() == filesystem::file_type::not_found;
+  return !is_object_url(path) && filesystem::symlink_status(path, error).type() == filesystem::file_type::not_found;
 }
 
 bool is_export_file(const Path& path) {
@@ -195,7 +195,7 @@ class InputLister {
       } catch (const Error& error) {
         if (entry_errors_ == nullptr) throw;
         if (is_marker_name(Path(path).filename())) incomplete_exports_.insert(get_absolute_path(path).parent_path());
-        if (filesystem::exists(filesystem::symlink_status(path))) entry_errors_->insert(error.what());
+        if (!is_deleted(path)) entry_errors_->insert(error.what());
       }
     }
   }

@@ -141,8 +141,9 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
   for (const Path& path : {entry_path, Path(file.canonical_path)}) {
     LoggedTable* table = find_table(path.parent_path());
     if (table == nullptr) {
-      if (plain_directories_.insert(path.parent_path()).second && has_commit_markers(path.parent_path()))
+      if (!plain_directories_.contains(path.parent_path()) && has_commit_markers(path.parent_path()))
         refuse_table({path.parent_path(), "Databricks"}, "its files can have replaced or uncommitted rows");
+      plain_directories_.insert(path.parent_path());
       if (const std::string_view format_name = detect_format_by_path(path); !format_name.empty())
         refuse_table({path.parent_path(), format_name}, "its files can have deleted, replaced or uncommitted rows");
       file.may_have_denied_log = is_directory_entry && is_partition_of_denied_directory(path.parent_path());
