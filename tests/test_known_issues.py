@@ -68,7 +68,7 @@ def test_unreported_input_is_charged_after_its_worker_dies(start_cluster):
     gates[worker_id].release_thread()
     cluster.wait_for_failpoint(failpoint_path)  # The task has read its whole input.
     cluster.kill_process(worker_id)
-    cluster.clear_failpoints()  # The heartbeat timeout returns to normal, so that the leader detects the kill.
+    cluster.clear_failpoints()  # The heartbeat timeout decays again, so that the leader detects the kill.
     (report,) = cluster.finish_batch(process)["jobs"]
     assert report["retry_bytes"] > 0
 

@@ -23,7 +23,8 @@ def flow_cluster(start_module_cluster):
     flows = generate_flows(RECORD_COUNT)
     times = FIRST_DAY_MS + np.arange(len(flows)) * (30 * DAY_MS // len(flows))
     cluster.flows = flows.set_column(0, "start_time", pa.array(times, flows["start_time"].type))
-    cluster.ingest_files("flows", [cluster.write_table(cluster.flows)], "--schema", "flow")
+    # With several threads, the time range of a segment depends on the core count and on the timing.
+    cluster.ingest_files("flows", [cluster.write_table(cluster.flows)], "--schema", "flow", "--threads", 1)
     cluster.wait_until_healthy()
     return cluster
 

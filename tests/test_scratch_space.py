@@ -105,6 +105,14 @@ def keep_free_space(cluster, free_sizes):
         )
 
     wait_until(is_reported, "the workers report their free space")
+    # For a second after a batch, the leader takes newly used space for scratch files that are being deleted.
+    manifest_path = cluster.write_json({"jobs": [{"name": "count", "kind": "totals", "dataset": "t"}]})
+    wait_until(
+        lambda: (
+            cluster.run_json("plan", manifest_path)["cluster"]["free_disk_bytes"] < sum(free_sizes.values()) + 300_000
+        ),
+        "the leader plans with the reported free space",
+    )
 
 
 @pytest.mark.parametrize("has_added_disk", [False, True], ids=["equal_disks", "added_disk"])

@@ -100,7 +100,7 @@ def test_producer_is_lost_in_the_middle_of_a_read(start_cluster):
     output_directory = cluster.create_path()
     process = cluster.start_batch([NET_SORT], output_directory)
     gate.wait_for_thread()
-    cluster.clear_failpoints()  # The heartbeat timeout returns to normal, so that the leader detects the kills.
+    cluster.clear_failpoints()  # The heartbeat timeout decays again, so that the leader detects the kills.
     for worker_id in ("worker-1", "worker-2"):
         cluster.kill_process(worker_id)
     gate.release_thread()
