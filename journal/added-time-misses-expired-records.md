@@ -6,6 +6,8 @@
 
 **Fix.** `add-column` records the default of a new timestamp, and the `end_time` that the default of a new `duration_ms` gives.
 
+The first version did so after any `expire`, and a second tester (a model) found jobs refused although no record had expired. It now extends only recorded times.
+
 **Test.** `tests/test_expiry_added_times.py`.
 
 **Cost.** Such jobs now fail until their bound is moved.

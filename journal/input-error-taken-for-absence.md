@@ -12,3 +12,4 @@ A table detection that throws is not cached as "no table". A log directory that 
 **Test.** `tests/test_ingest_io_errors.py`.
 
 **Cost.** One `lstat` per directory and table format. An I/O error in any directory above an input now fails its ingest.
+So does one at a related stored file's former path, also for the unrelated files of that ingest. That regression is an expected failure: ignoring the error omitted rows.

@@ -8,6 +8,11 @@
 
 **Rejected.** Storing every such file would double the rows of a table that was made from files already stored.
 
+**Regression, fixed.** A second tester (a model) found that such a file failed each run after `add-column`, since it was replaced by its view in the earlier schema.
+It is now kept whole.
+
+**Still open.** The file is skipped, with a note, if the table has moved or its commit is only in a checkpoint.
+
 **Test.** `test_skip_stored_stores_a_table_file_with_the_reordered_rows_of_another`.
 
 **Cost.** In that case only, one registry lookup per current file.

@@ -28,3 +28,15 @@ def test_a_bound_on_an_added_time_that_expired_records_reach_fails(cluster, is_a
     report = cluster.run_batch([job], expected_status=None)["jobs"][0]
     assert report["state"] == "failed", report["result"]
     assert f'expired records can have "{time_name}" up to' in report["error"]
+
+
+def test_a_bound_on_an_added_time_succeeds_if_no_record_has_expired(cluster):
+    schema, day = {"time": "timestamp"}, 20_000
+    cluster.ingest_table("unexpired", build_table(schema, {"time": [day * DAY_MS]}), schema)
+    expire_before(cluster, "unexpired", day - 30)
+    cluster.run_command(
+        "dataset", "add-column", "unexpired", "import_time", "--type", "timestamp", "--default", day * DAY_MS
+    )
+    job = {"name": "count", "kind": "totals", "dataset": "unexpired", "where": f"import_time >= {day * DAY_MS}"}
+    (report,) = cluster.run_batch([job], expected_status=None)["jobs"]
+    assert report["state"] == "succeeded", report["error"]

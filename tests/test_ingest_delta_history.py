@@ -361,3 +361,13 @@ def test_skip_stored_stores_a_table_file_with_the_reordered_rows_of_another(clus
     for _ in range(2):
         table.store_new()
         assert table.read_values() == [1, 1, 2, 2]
+
+
+def test_a_reordered_table_file_is_stored_after_add_column(cluster):
+    table = DeltaTable(cluster)
+    table.write_commit({"a.parquet": [1, 2]})
+    table.store_new()
+    cluster.run_command("dataset", "add-column", table.dataset, "x", "--type", "u32", "--default", 0)
+    table.write_commit({"b.parquet": [2, 1], "c.parquet": [7, 8]})
+    table.store_new()
+    assert table.read_values() == [1, 1, 2, 2, 7, 8]

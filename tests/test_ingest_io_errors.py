@@ -8,6 +8,7 @@ from support.cluster import TIMEOUT_SECONDS
 from support.commands import try_command
 from support.open_bugs import mark_open_bug, raise_as_bug, require_strace
 from test_ingest_delta_history import DeltaTable
+from test_ingest_piped_logs import run_process
 from test_ingest_skip_stored import Spool
 
 STAT_CALLS = "stat,newfstatat,statx"
@@ -91,3 +92,21 @@ def test_a_removed_file_below_an_unsearchable_directory_is_refused(cluster, requ
     with raise_as_bug():
         assert result.returncode != 0, result
     assert "a.parquet" in result.stderr
+
+
+@mark_open_bug("read_inode also throws for the former path of a stored file")
+def test_an_error_at_a_former_path_does_not_stop_the_ingest(cluster):
+    require_strace()
+    former_spool, spool = Spool(cluster), Spool(cluster)
+    former_path = former_spool.write_file("log.csv", [1, 2])
+    cluster.ingest_files(spool.dataset, [former_path], "--skip-stored")
+    spool.write_file("log.csv", [1, 2, 3])  # Before the deletion, so that it has another inode number.
+    spool.write_file("other.csv", [7, 8])
+    former_path.unlink()
+    tracer = ["strace", "-f", "-qq", "-o", cluster.create_path(".log"), "--inject=statx:error=ESTALE"]
+    tracer += ["-P", former_path, "-P", former_spool.directory]
+    command = cluster.build_command("ingest", spool.dataset, spool.directory, "--skip-stored")
+    is_stored = run_process(cluster, [*tracer, *command])
+    with raise_as_bug():
+        assert is_stored
+    assert spool.read_values() == [1, 2, 3, 7, 8]

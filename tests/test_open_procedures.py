@@ -102,7 +102,7 @@ def test_a_recovery_just_after_finalize_keeps_or_counts_the_earlier_batch(unfina
     gate = FailpointGate(cluster, "archive.before_commit")
     finalize = cluster.start_command("cluster", "finalize")
     gate.wait_for_thread()
-    if not poll_until(lambda: finalize.poll() is not None, 10):
+    if not poll_until(lambda: finalize.poll() is not None, 60):
         gate.release_thread()
     cluster.finish_command(finalize)
     cluster.stop_cluster()

@@ -335,9 +335,10 @@ void Dataset::add_column(const AddColumn& change, uint64_t sequence) {
   schema.default_values.push_back(change.default_value);
   column_sequences.push_back(sequence);
   for (SummaryPartition& partition : summaries) partition.summary.convert_to_schema(schema);
-  // Without an entry, get_expired_times estimates from the summaries, which have the default.
-  if (const Word watermark = get_watermark(sequence); watermark != 0 && !expired_times.empty())
-    add_expired_times(*this, sequence, extend_expired_times(schema, get_expired_times(sequence), watermark));
+  // Without recorded times, they are estimated from the summaries, which have the default.
+  if (expired_times.empty()) return;
+  if (const TimeMaxima times = get_expired_times(sequence); !times.empty())
+    add_expired_times(*this, sequence, extend_expired_times(schema, times, get_watermark(sequence)));
 }
 
 void Dataset::record_truncation(uint64_t sequence, Word watermark) {

@@ -406,6 +406,7 @@ void select_stored_views(std::span<TrackedFile> files, RegistryView& registry, c
     if (is_content_stored(file, registry)) continue;
     for (const TrackedFile& view : file.list_earlier_views() | std::views::reverse) {
       if (!is_content_stored(view, registry) && !untracked_ingest_ids.contains(view.make_content_key())) continue;
+      if (!find_reordered_table_files({&view, 1}, registry).empty()) break;
       check_added_columns_match(file, view, registry, options, thread_count);
       file = view;
       break;
