@@ -93,9 +93,9 @@ lint-quick: environment lint-layers
 
 # Every process writes its reports to files, so one from a server fails the target even if the cluster recovers.
 SANITIZER ?= address,undefined
-SANITIZED_TESTS ?= $(patsubst %,tests/test_%.py,batches task_faults sort order statistics components export export_faults \
-  catalog_recovery storage_ingest storage_replication storage_retention security http_api shuffle storage_groups grouped_partitions \
-  incremental incremental_sort several_disks object_storage roles rolling_upgrade)
+HEAVY_SANITIZED_MODULES ?= sort components export_faults catalog_recovery storage_retention incremental_sort rolling_upgrade
+SANITIZED_TESTS ?= $(patsubst %,tests/test_%.py,batches task_faults order statistics export storage_ingest storage_replication security \
+  http_api shuffle storage_groups grouped_partitions incremental several_disks object_storage roles $(HEAVY_SANITIZED_MODULES))
 comma := ,
 SANITIZED_DIRECTORY := build-$(subst $(comma),-,$(SANITIZER))
 SANITIZED_BUILD := FAILPOINTS=ON BUILD_DIRECTORY=$(SANITIZED_DIRECTORY) CMAKE_OPTIONS=-DTERCET_SANITIZER=$(SANITIZER)

@@ -54,3 +54,21 @@ aftermath of another's fault any more, which also removes that accidental covera
 
 With [that order](races-under-load.md) and a mostly warm compiler cache, the set-up and builds took 53 s and `make test` 539 s. Then ThreadSanitizer took 525 s,
 AddressSanitizer 612 s and clang-tidy 822 s, side by side. The total of 23.6 minutes misses the goal of 20, in exchange for less load on the cluster tests.
+
+## Eight cores
+
+The limit of 90 minutes is 43,000 CPU seconds there. These are CPU seconds, from one run each.
+
+| Work | CPU seconds |
+| --- | --- |
+| Test and product builds, with an empty compiler cache | 7,000 |
+| ThreadSanitizer build, with a quarter of it cached | 5,100 |
+| Cluster tests, on an overloaded host | 11,000 |
+| Sanitized cluster tests under ThreadSanitizer, on a 32-core host | 5,500 |
+| Of those, the seven `HEAVY_SANITIZED_MODULES` | 3,500 |
+
+With the AddressSanitizer build and tests, the sanitized unit tests and clang-tidy, an empty cache would exceed the limit.
+So those seven modules run under the sanitizers only from 32 cores on, and clang-tidy uses the time in which the cluster tests wait.
+
+One of them had failed in CI: under ThreadSanitizer, a `run` of `test_graph_larger_than_memory` exceeded its 300 s beside AddressSanitizer
+and clang-tidy. Alone with its suite, the whole test takes 40 s and 118 CPU seconds. No log remains, so starvation is only the likely cause.
