@@ -4,7 +4,7 @@
 
 **Cause.** Only a null marked an absent device in Parquet and Arrow files.
 
-**Fix.** A NaN does too, and the row is counted as skipped. The text `nan` remains a name.
+**Fix.** A NaN does too, and the row is counted as skipped. The text `nan` has [its own rule](python-missing-value-stored-as-device.md).
 
 **Cost.** None.
 

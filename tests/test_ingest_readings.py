@@ -357,6 +357,6 @@ def test_the_null_of_a_database_or_spreadsheet_is_no_device(name):
     assert read_rows(f"src_device,dst_device\nsw1,{name}\nsw2,{name}\nNA,EU\n") == ["NA,EU"]
 
 
-@pytest.mark.parametrize("name", ["None", "nan", "NaN"])
+@pytest.mark.parametrize("name", ["None", "nan"])
 def test_the_missing_value_of_python_is_no_device(name):
     assert read_rows(f"src_device,dst_device\nsw1,{name}\n{name},sw2\nNAN,Nan\n") == ["NAN,Nan"]

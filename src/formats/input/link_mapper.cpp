@@ -17,7 +17,7 @@ namespace {
 // What a neighbor table has for a port without a neighbor. A CSV export adds the apostrophe.
 constexpr WordList kAbsentDeviceNames = {"", "-", "--", "'-", "'--", "n/a", "\\N", "NULL", "#N/A", "<NA>"};
 // These match in this letter case only, since NAN and Nan also name places.
-constexpr std::array<std::string_view, 3> kPythonAbsentNames = {"None", "nan", "NaN"};
+constexpr std::array<std::string_view, 2> kPythonAbsentNames = {"None", "nan"};
 constexpr size_t kMaxAbsentNameSize = std::ranges::max(kAbsentDeviceNames, {}, &std::string_view::size).size();
 
 // Names after normalize_name. The first kind of field is an up/down field whatever its values, and the second may be.
